@@ -17,8 +17,8 @@ add_subdirectory(web)
 # Lowest layer first. A layer may depend only on layers listed before it.
 foreach(layer
     base kernel phold plant storage transport rpc history model flow cluster
-    consensus
-    membership commit replication ingest query twin scenario
+    consensus placement membership clock sources commit control
+    replication ingest query twin scenario
     client formats plant_import connectors loadgen
     http api node scripted simulator cli)
   add_subdirectory(src/${layer})

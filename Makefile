@@ -8,20 +8,22 @@ PYTEST_OPTIONS ?=
 # An end-to-end test runs a five-node cluster, so it gets four cores.
 PYTEST_JOBS ?= $(shell expr \( $(JOBS) + 3 \) / 4)
 # The end-to-end tests that reach every thread of a node.
-SANITIZED_TESTS = tests/test_deployment.py tests/test_node_changes.py
+SANITIZED_TESTS = $(addprefix tests/end_to_end/operations/, \
+  test_deployment.py test_node_changes.py)
 # The end-to-end tests of what-ifs and input that must not abort a node.
-SANITIZED_REQUEST_TESTS = tests/test_what_if_isolation.py tests/test_api_isolation.py \
-  tests/test_what_if_after_edits.py tests/test_what_if_edge_cases.py \
-  tests/test_what_if_engines.py tests/test_what_if_retries.py \
-  tests/test_what_if_memory.py tests/test_change_refusals.py \
-  tests/test_large_backlogs.py tests/test_what_if_boundary_values.py \
-  tests/test_stored_cluster.py::test_what_if_starts_from_a_migrated_state
+SANITIZED_REQUEST_TESTS = $(addprefix tests/end_to_end/, \
+  what_if/test_what_if_isolation.py api/test_api_isolation.py \
+  what_if/test_what_if_after_edits.py what_if/test_what_if_edge_cases.py \
+  what_if/test_what_if_engines.py what_if/test_what_if_retries.py \
+  what_if/test_what_if_memory.py api/test_change_refusals.py \
+  ingest/test_large_backlogs.py what_if/test_what_if_boundary_values.py \
+  storage/test_stored_cluster.py::test_what_if_starts_from_a_migrated_state)
 # Processor-bound work has the priority of what-ifs and forecasts, so that it neither
 # slows down concurrent end-to-end tests nor starves their forecasts.
 IDLE_PRIORITY = chrt --idle 0
 export TWINWARP_BINARY = $(abspath $(BUILD_DIR))/bin/twinwarp
 
-.PHONY: build build-all test test-unit test-end-to-end test-asan test-tsan \
+.PHONY: build build-all test test-quick test-unit test-end-to-end test-asan test-tsan \
         test-asan-requests test-mutations demo lint package configure test-packages clean
 
 build: configure
@@ -32,11 +34,15 @@ build-all: test-packages configure
 
 test: test-unit test-end-to-end
 
+test-quick: CTEST_OPTIONS = --label-exclude 'simulator|spec'
+test-quick: PYTEST_OPTIONS = -m quick
+test-quick: test
+
 test-unit: build-all
 	$(IDLE_PRIORITY) ctest --test-dir $(BUILD_DIR) -j $(JOBS) --output-on-failure \
 	  --timeout 1200 $(CTEST_OPTIONS)
 
-# tests/scheduling.py defines the groups.
+# tests/support/scheduling.py defines the groups.
 test-end-to-end: build-all
 	/usr/bin/python3 -m pytest -n $(PYTEST_JOBS) --dist loadgroup --durations 10 \
 	  $(PYTEST_OPTIONS)

@@ -3,10 +3,10 @@
 import argparse
 import json
 
-from browser import start_browser
 from harness.client import MILLISECOND, get_time
 from harness.deployment import add_deployment_options, open_deployment
 from percentiles import compute_percentiles
+from support.browser import start_browser
 
 # Zooms from the whole plant to single objects and back, one step per frame.
 # Reading a pixel waits for the rasterizer. Returns nanoseconds for each frame.

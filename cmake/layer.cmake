@@ -9,7 +9,7 @@ function(twinwarp_add_layer name)
   file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cc)
   file(GLOB_RECURSE headers CONFIGURE_DEPENDS *.h)
   file(GLOB_RECURSE tests CONFIGURE_DEPENDS *_test.cc)
-  file(GLOB fuzzers CONFIGURE_DEPENDS *_fuzzer.cc)
+  file(GLOB_RECURSE fuzzers CONFIGURE_DEPENDS *_fuzzer.cc)
   file(GLOB protos CONFIGURE_DEPENDS *.proto)
   list(FILTER sources EXCLUDE REGEX "_(test|main|fuzzer)\\.cc$")
 

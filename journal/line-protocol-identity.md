@@ -60,7 +60,7 @@ their other history needs a retry that does not start with its first attempt. Te
 
 ## Attempts
 
-`tests/line_writer_model.py` runs 432 seeded writers against real processes. Each toggles two bits, about five times per timestamp, and flushes
+`tests/support/line_writer_model.py` runs 432 seeded writers against real processes. Each toggles two bits, about five times per timestamp, and flushes
 four times per timestamp, which is far denser than a plant. A quarter of the requests fail, and 70% of those are stored nevertheless.
 The writers have no `source`, and their timestamps are in the future, so the model covers neither holds nor late readings.
 

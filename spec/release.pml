@@ -1,7 +1,7 @@
 /*
  * The release of the copies of one segment of one LP. It follows
  * src/replication/{history_maintainer,replica_server,tail_prefetcher}.cc and
- * src/commit/epoch_ends.cc.
+ * src/control/epoch_ends.cc.
  *
  * Epoch 1 has written the segment's history to the tails on the nodes 0, 1 and
  * 2. Either it has committed the segment's end, or the next recovery voids that

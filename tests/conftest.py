@@ -6,14 +6,14 @@ import shutil
 
 import pytest
 
-from api_contract import LINE_PLANT, ApiClient
-from browser import start_browser
-from browser_drivers import BROWSERS
 from harness.markers import CAN_VIRTUALIZE_DEVICES
 from harness.network import enter_private_namespaces
 from local_cluster import LocalCluster, run_twinwarp
+from support.api_contract import LINE_PLANT, ApiClient
+from support.browser import start_browser
+from support.browser_drivers import BROWSERS
 
-pytest_plugins = ["scheduling"]
+pytest_plugins = ["support.scheduling"]
 
 
 @pytest.fixture(scope="session", autouse=True)

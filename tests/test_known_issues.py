@@ -16,6 +16,8 @@ import pytest
 from harness.markers import requires_virtual_devices
 from local_cluster import REPOSITORY
 
+pytestmark = pytest.mark.idle_cores
+
 SCRIPT_DIRECTORY = REPOSITORY / "tests/known_issues"
 INDEX_LINES = (SCRIPT_DIRECTORY / "index.tsv").read_text().splitlines()
 CASES = list(csv.DictReader(INDEX_LINES, delimiter="\t"))
@@ -60,15 +62,17 @@ def test_promise_holds(script, arguments):
 
 
 def list_commented_issues():
-    paths = [*REPOSITORY.glob("src/**/*_test.cc"), *REPOSITORY.glob("tests/test_*.py")]
+    paths = [
+        *REPOSITORY.glob("src/**/*_test.cc"),
+        *REPOSITORY.glob("tests/**/test_*.py"),
+    ]
     pattern = re.compile(r"^(?://|#) Known issue: (.+)\.$", re.MULTILINE)
     return {title for path in paths for title in pattern.findall(path.read_text())}
 
 
-def test_readme_lists_each_issue():
-    readme = (REPOSITORY / "README.md").read_text()
-    section = readme.split("\n## Known issues\n")[1].split("\n## ")[0]
-    titles = re.findall(r"^- \*\*(.+?)\.\*\*", section, re.MULTILINE)
+def test_documentation_lists_each_issue():
+    page = (REPOSITORY / "docs/known-issues.md").read_text()
+    titles = re.findall(r"^- \*\*(.+?)\.\*\*", page, re.MULTILINE)
     assert set(titles) == {case["issue"] for case in CASES} | list_commented_issues()
 
 

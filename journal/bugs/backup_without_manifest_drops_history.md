@@ -7,5 +7,5 @@
 - **Fix:** The run derives the interval from the files, or takes the cluster's genesis, and warns. The usual
   checks of the cluster ID and the digest follow. By reasoning only, and without a test: a new interval
   forgets the spans that a failed step has fetched, because a restore does not read their files.
-- **Test:** `tests/test_backup_integrity.py`, `test_backup_replaces_lost_metadata`.
+- **Test:** `tests/end_to_end/backup/test_backup_integrity.py`, `test_backup_replaces_lost_metadata`.
 - **Cost:** That one run reads all files (not measured). Intervals before a gap are not recovered.

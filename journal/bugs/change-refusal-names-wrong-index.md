@@ -8,6 +8,6 @@ after the readings had been sorted.
 
 **Fix.** Such a request gets 400 and stores nothing. Each reading keeps the index of its change or order.
 
-**Test.** `tests/test_change_refusals.py`.
+**Test.** `tests/end_to_end/api/test_change_refusals.py`.
 
 **Cost.** None.

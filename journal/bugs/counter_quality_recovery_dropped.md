@@ -13,7 +13,7 @@ ends bad quality keeps the gate's `reading_time`; otherwise a second bad quality
 A first attempt used the resend's original time, which the model does not see on good values, so it goes by the sequence.
 Earlier releases never resent a count. Their history differs only if a client gave counts a sequence from 4278190080 in those two situations.
 
-**Test.** tests/test_counter_quality.py.
+**Test.** tests/end_to_end/tracking/test_counter_quality.py.
 
 **Cost.** A duplicate or late count now searches the LP's tail, as a state does (not measured).
 

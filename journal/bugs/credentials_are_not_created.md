@@ -9,5 +9,5 @@ Also fault_field_beyond_loopback.
   entry of OpenSSL's error queue. The check of the fault-test fields looked only at the peer port.
 - **Fix.** An absent key gives the node a new pair, which works beside the old one. Signing uses the key's default digest, and the identifier if there is one. Both
   ports must be on loopback. A failed reload of the tokens, which leaves a revoked one valid, is now logged as an error.
-- **Tests.** `tests/test_command_failures.py`; the log level has none.
+- **Tests.** `tests/end_to_end/operations/test_command_failures.py`; the log level has none.
 - **Cost.** An operator who has moved the keys to the nodes gets new pairs at the next `credentials create`, and need not deploy them.

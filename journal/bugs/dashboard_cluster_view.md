@@ -1,6 +1,6 @@
 # The cluster view hid what it did not know
 
-**Found by** the browser test of the dashboard. **Tests:** tests/test_dashboard_cluster_view.py.
+**Found by** the browser test of the dashboard. **Tests:** tests/end_to_end/dashboard/test_dashboard_cluster_view.py.
 
 | Symptom | Cause | Fix |
 |---|---|---|

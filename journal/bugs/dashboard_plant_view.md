@@ -1,6 +1,6 @@
 # The plant view misled after an edit
 
-**Found by** the browser test of the dashboard. **Tests:** tests/test_dashboard_edits.py.
+**Found by** the browser test of the dashboard. **Tests:** tests/end_to_end/dashboard/test_dashboard_edits.py.
 
 | Symptom | Cause | Fix |
 |---|---|---|

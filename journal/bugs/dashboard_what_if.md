@@ -1,6 +1,6 @@
 # The what-if view asked or answered another question
 
-**Found by** the browser test of the dashboard. **Tests:** tests/test_dashboard_what_if_questions.py.
+**Found by** the browser test of the dashboard. **Tests:** tests/end_to_end/dashboard/test_dashboard_what_if_questions.py.
 
 | Symptom | Cause | Fix |
 |---|---|---|

@@ -10,7 +10,7 @@ Scripts: `departed-adopted-body`, `departed-body-of-removed-source`, `departed-b
   hand-offs, and ended at the first expired probe.
 - **Fix:** the departure record is read whatever the present readers. A serial number is bisected on its origin's own counter
   (`is_entry_pending`). Then each run of versions without records is searched: its orders, also evicted ones, and its first retained state.
-- **Tests:** `test_every_departed_body_is_found` and `test_body_is_found_after_its_entry_expires` in `tests/test_edited_history.py`.
+- **Tests:** `test_every_departed_body_is_found` and `test_body_is_found_after_its_entry_expires` in `tests/end_to_end/plant/test_edited_history.py`.
 - **Cost:** an ID without a record loads each retained revision, and may take two plant queries for each. Not measured.
 - **Not done:** a body that left without a record has its trace and `last_seen`, but no `departure`. No state has its fate, and
   deriving one would change answers about stored history.

@@ -6,5 +6,5 @@
 - **Fix:** it has `plant_scenario`, the scenario's ID, and the server rebuilds the file from the stored delta.
   `plant_differences` is ignored beside a plant, and refused without one.
 - **Not chosen:** the file itself, up to 32 MiB in each poll; the delta, whose numbering would become untrusted input.
-- **Test:** `test_request_with_an_edited_plant_is_repeatable` in tests/test_what_if_resolution.py.
+- **Test:** `test_request_with_an_edited_plant_is_repeatable` in tests/end_to_end/what_if/test_what_if_resolution.py.
 - **Cost:** one more field. The repetition needs the first scenario to be still stored.

@@ -9,5 +9,5 @@ Scripts: `export_of_reused_name`, `renamed_area_loses_kpis`, `added_object_histo
 - **Fix:** the export selects by the name at each reading's time, as `sensor=` does. KPIs divide by the time in which the area or object
   existed, report it as `covered_seconds`, and list former areas. History returns the time of its first state as `from`.
   KPIs and history of a reused name remain those of its last object, which these two fields show.
-- **Test:** `test_queries_of_reused_name_and_renamed_area` in `tests/test_edited_history.py`.
+- **Test:** `test_queries_of_reused_name_and_renamed_area` in `tests/end_to_end/plant/test_edited_history.py`.
 - **Cost:** one more field. Intervals that end before model version 4 keep their KPIs. Speed not measured.

@@ -8,6 +8,6 @@
   because its ground truth cannot run backward. `ClusterClient` adopts the fourth consecutive routing of a lower epoch.
 - **Rejected.** Waiting for every poll, as the bridge does, which would add each slow poll to the commit lag that the feed measures.
   So a pause of about 1 s can still produce such refusals.
-- **Tests.** `tests/test_feed_faults.py`, `ReadingWriterTest.RoutingFollowsARestoreToALowerEpoch`.
+- **Tests.** `tests/end_to_end/connectors/test_feed_faults.py`, `ReadingWriterTest.RoutingFollowsARestoreToALowerEpoch`.
 - **Cost.** The readings of an outage of all nodes are generated after it. Not measured.
 - **Expected failure.** `connectors/paused_feed_sends_removed_sensor.py`. A pause of about 0.6 s gave 104 refusals at 2,000 readings a second.

@@ -4,6 +4,6 @@
 - **Symptom.** With `--duplicates` and a backlog, `acknowledged` was 153 to 177 below the count in history.
 - **Cause.** A response names one reading for each resend, and the feed skipped it if that was the duplicate.
 - **Fix.** It counts and records each resend once, by its sensor, time and sequence.
-- **Test.** `test_counts_each_resend_once` in `tests/test_feed_faults.py`.
+- **Test.** `test_counts_each_resend_once` in `tests/end_to_end/connectors/test_feed_faults.py`.
 - **Cost.** Memory for up to 1,000,000 identities.
 - **Not fixed.** A correction is listed only in the response to the first attempt, so the feed misses it if that response is lost.

@@ -6,6 +6,6 @@
 - **Cause:** history batches and tails held a full state for each change, and the account left those out.
 - **Fix:** states are delta-encoded, and a tail's changes and events are packed, counted and spilled; see [the design](../tail-states.md).
   The two scripts now peak at 50 and 126 MiB (one run each).
-- **Tests:** `tests/test_tail_memory.py` (248 MiB before, against a limit of 162), `ChangeCodecTest` and `EntryLogTest`.
+- **Tests:** `tests/end_to_end/storage/test_tail_memory.py` (248 MiB before, against a limit of 162), `ChangeCodecTest` and `EntryLogTest`.
 - **Cost:** two new columns in `Changes`, in format and wire version 4; earlier data reads as before. A node that repairs its log
   raises its disk's format at once. Speed was not measured.

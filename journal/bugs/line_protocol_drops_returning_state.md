@@ -7,7 +7,7 @@
 - **Cause.** Each request numbered its values from 0, and resends were ordered by arrival alone.
 - **Fix.** The primary continues the stored sequences (`SequenceAssigner`), and stores no resend for a request whose heartbeat
   a later one has passed. See [line-protocol-identity](../line-protocol-identity.md).
-- **Tests.** `tests/test_influx_sequences.py` and `SequenceTest`.
+- **Tests.** `tests/end_to_end/connectors/test_influx_sequences.py` and `SequenceTest`.
 - **Cost**, not measured: two more searches of the tail for each reading of line protocol, about 450 bytes for each of its sensors outside
   `memory_budget`, and a field on the wire. Another value of a stored time is now accepted or `too_late`, no longer a `conflict`.
 - **No fix exists** for the last two scripts as written: their heartbeats are equal or absent, so a real change gives the same requests.

@@ -1,6 +1,6 @@
 # A longer retry of line protocol lost a pulse
 
-- **Found by** the seeded writers of `tests/line_writer_model.py`; [an earlier fix](rounded_timestamp_drops_values.md) had suspected it.
+- **Found by** the seeded writers of `tests/support/line_writer_model.py`; [an earlier fix](rounded_timestamp_drops_values.md) had suspected it.
 - **Symptom.** With `precision=s` and ascending heartbeats, `0 1` is stored. The reply to `0` is lost, and the retry is `0 1 0`.
   It got 204, and history had `0 1 0` instead of `0 1 0 1 0`.
 - **Cause.** The retry was matched with the longest end of the stored values, which included those of an earlier request.

@@ -5,5 +5,5 @@
 - **Cause.** It was dated directly after the saved watermark. The cluster usually has the next one, whose response the bridge had not saved.
 - **Fix.** It is dated no earlier than `max_disorder` before the last saved arrival. A marker's arrival is saved before its watermark is sent.
 - **Rejected.** Saving a watermark before it is decided: a restart would send it before the redelivered readings.
-- **Test.** `test_bad_quality_after_a_kill_is_not_late` in `tests/test_mqtt_outages.py`.
+- **Test.** `test_bad_quality_after_a_kill_is_not_late` in `tests/end_to_end/connectors/test_mqtt_outages.py`.
 - **Cost.** None known; not measured. A power cut can lose the last arrivals, and the `null` is then still a resend.

@@ -4,5 +4,5 @@
 - **Symptom:** 404 for a planned order's body at a time after the forecast ships it.
 - **Cause:** only a generated ID could be waiting for its release.
 - **Fix:** a planned order also makes the exit pending. A generated ID that an order displaces in the forecast gets 404.
-- **Test:** `test_ordered_body_has_a_predicted_exit` in `tests/test_what_if_forecast_reads.py`.
+- **Test:** `test_ordered_body_has_a_predicted_exit` in `tests/end_to_end/what_if/test_what_if_forecast_reads.py`.
 - **Cost:** each probe lists the orders. Not measured.

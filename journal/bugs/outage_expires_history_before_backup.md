@@ -11,7 +11,7 @@
   epoch, and `get_retention_floor` skips those intervals. That covers a restore too. A backup begins another
   interval after a gap and reports it. The earlier interval keeps its retention, and the genesis is written
   after the first successful step.
-- **Test:** `SettingsTest.DowntimeDoesNotCountTowardRetention`, and `tests/test_backup_integrity.py`,
+- **Test:** `SettingsTest.DowntimeDoesNotCountTowardRetention`, and `tests/end_to_end/backup/test_backup_integrity.py`,
   `test_backup_and_verify_continue_after_expired_history`.
 - **Cost:** Disks also hold the simulated history of a downtime, for one retention period. In
   `catch-up-never-truncates-log` (3,000 objects, `retention` 1h, 100 h of downtime), a node's segments reach

@@ -1,7 +1,7 @@
 # Failures of the Python writer's caller ended it or hid refusals
 
 Covers python-close-hides-refusals, python_refusal_callback_deadlocks and python_bad_value_ends_writer, all found by the
-model-run tests of the connectors. The tests are in `tests/test_python_faults.py`.
+model-run tests of the connectors. The tests are in `tests/end_to_end/python_client/test_python_faults.py`.
 
 | Symptom | Cause | Fix | Test |
 |---|---|---|---|

@@ -10,5 +10,5 @@ Covers python-routing-blocks-writer, python-routing-loses-hold and python_attemp
   responsive nodes lengthen the timeout, and any response shortens it again. A timeout ejects a URL for 10 s, the default URL moves to
   one that answers, and the fallback is the URL whose failure is oldest.
 - **Rejected.** A fixed upper bound for the timeout: a large request on a slow link would never succeed.
-- **Tests.** `test_routing_refresh_does_not_block_readings` and `test_paused_node_gets_no_second_attempt` in `tests/test_python_faults.py`.
+- **Tests.** `test_routing_refresh_does_not_block_readings` and `test_paused_node_gets_no_second_attempt` in `tests/end_to_end/python_client/test_python_faults.py`.
 - **Cost.** One more round trip for each attempt after a timeout. Not measured.

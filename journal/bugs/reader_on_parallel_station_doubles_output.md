@@ -1,6 +1,6 @@
 # Gates on some of several branches invented or held back bodies
 
-- **Found by** the model-run test of the plant; the other rows by `tests/test_tracking_properties.py`.
+- **Found by** the model-run test of the plant; the other rows by `tests/end_to_end/tracking/test_tracking_properties.py`.
 - **Symptom:** a reader on the first of two parallel stations shipped 91 bodies instead of 50.
 
 | Cause | Fix |

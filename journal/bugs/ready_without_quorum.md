@@ -7,7 +7,7 @@
 - **Cause:** Readiness needed only responsive peers, and the gauge only the last known configuration.
 - **Fix:** A node is ready only if it got a directive within 5 s plus `round_interval`, and the gauge needs
   readiness.
-- **Test:** `tests/test_operator_commands.py`, `test_no_node_is_ready_or_coordinator_without_a_quorum`. It
+- **Test:** `tests/end_to_end/operations/test_operator_commands.py`, `test_no_node_is_ready_or_coordinator_without_a_quorum`. It
   fails on 37eeff9.
 - **Cost:** While waves stall for that long, no node is ready, and what-if scheduling treats it as
   disconnected.

@@ -4,5 +4,5 @@
 - **Symptom:** A repeated `plant apply` exited with 0 about 10 s before its revision was committed.
 - **Cause:** It waited only if its own request had made the revision.
 - **Fix:** It also waits if the newest revision is not committed yet, and then reports the withdrawn parts.
-- **Test:** tests/test_repeated_edits.py, which failed before the fix.
+- **Test:** tests/end_to_end/plant/test_repeated_edits.py, which failed before the fix.
 - **Cost:** One more request for an apply without a difference.

@@ -1,6 +1,6 @@
 # Two series of line protocol shared a sensor
 
-Found by the second model-run test of the connectors. The tests are `SeriesClaimTest` and `tests/test_influx_series.py`.
+Found by the second model-run test of the connectors. The tests are `SeriesClaimTest` and `tests/end_to_end/connectors/test_influx_series.py`.
 
 | Script | Cause | Fix |
 |---|---|---|

@@ -4,5 +4,5 @@
 - **Symptom:** The second of two renames from one revision got 400 instead of 409.
 - **Cause:** The errors of the file were returned before `base_revision` was checked.
 - **Fix:** A stale `base_revision` gets 409 unless the file equals the running plant.
-- **Test:** tests/test_repeated_edits.py, which failed before the fix.
+- **Test:** tests/end_to_end/plant/test_repeated_edits.py, which failed before the fix.
 - **Cost:** A stale file that is also invalid shows its errors only with the newest `base_revision`.

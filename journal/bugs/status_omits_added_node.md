@@ -7,7 +7,7 @@
 - **Cause:** Without a placement, the list came from the genesis' node count. The refusals ignored `drained`.
 - **Fix:** The list follows the configuration file. A node that is drained and evicted is not missing, and
   `complete_since` moves to the time at which the answering node saw that in the current epoch.
-- **Test:** `tests/test_operator_commands.py`, `test_added_node_is_missing_only_until_it_is_removed`. It fails
+- **Test:** `tests/end_to_end/operations/test_operator_commands.py`, `test_added_node_is_missing_only_until_it_is_removed`. It fails
   on 37eeff9.
 - **Cost:** One status call for a request for refusals that a node does not answer. With a removed node,
   `complete_since` can be later than necessary.

@@ -14,7 +14,7 @@
 
 - **Change.** `ContextMonitor` compares each value's unused fields, tags, locations and JSON `id` with those of the sensor's first value. It warns once for each
   field that differs, with both values and both remedies: on stderr of `simulate`, `feed` and the bridge, and in a node's log and the metric `varying_tags`.
-- **Tests.** `tests/test_context_warnings.py`, and the `Warns...` tests of the three formats.
+- **Tests.** `tests/end_to_end/connectors/test_context_warnings.py`, and the `Warns...` tests of the three formats.
 - **Cost**, not measured: a copy of these fields and a lock for each value (line protocol: for each sensor in a request), and the first copy of each
   sensor outside `memory_budget`, at most 32 fields of 200 bytes. Real context, such as a message ID, gets one warning until it is ignored.
 - **Left.** Each process compares only what it has received since its start, so two senders that never use the same node get no warning.

@@ -7,7 +7,7 @@
   never wrote that field, and `restore` did not either.
 - **Fix:** without a `backup_time`, the floor is not raised while the retained history begins in an earlier model version,
   because an unrecorded backup may end anywhere in that part. `restore` records the restored time as `backup_time`.
-- **Test:** `SettingsTest.ANearlyFullDiskKeepsWhatAnEarlierReleasesBackupMayLack` and `tests/test_restore_retention.py` failed before.
+- **Test:** `SettingsTest.ANearlyFullDiskKeepsWhatAnEarlierReleasesBackupMayLack` and `tests/end_to_end/backup/test_restore_retention.py` failed before.
   `SettingsTest.ANearlyFullDiskIgnoresAnUpgradeThatHasExpired` checks that the protection ends.
 - **Cost:** availability. A catch-up after an upgrade or a restore can now fill a disk, and commit then stops until a backup
   runs or `retention` is shortened, as for any cluster with a backup. No format change. Not measured.

@@ -7,6 +7,6 @@
 - **Cause:** It looked only for the state `evicted`, and required fields that 0.1.0 lacks.
 - **Fix:** `wait` and `drain` also fail for the state `absent`, and observe for 1.25 s, which is longer than a
   stall takes to show. The newer fields are optional.
-- **Test:** `tests/test_operator_commands.py`, `test_wait_fails_for_a_paused_node_before_its_eviction` and
+- **Test:** `tests/end_to_end/operations/test_operator_commands.py`, `test_wait_fails_for_a_paused_node_before_its_eviction` and
   `test_commands_accept_the_status_of_the_first_release`.
 - **Cost:** Both commands take 0.25 s longer.

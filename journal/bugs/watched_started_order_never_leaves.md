@@ -8,9 +8,9 @@ Scripts: `watched_started_order_never_leaves` and `watched_own_order_is_unknown`
 - **Cause:** with readers, the part has a generated ID until it is read, and nothing linked it to its order. Own orders
   were inferred from departures.
 - **Fix:** an order records its part's serial number, and whether a reader has seen its ID. Submission finds the part
-  (api/started_order.cc), and the runs watch that. If there is none, the status is `left`. Own orders come from each
+  (api/orders/started_order.cc), and the runs watch that. If there is none, the status is `left`. Own orders come from each
   alternative's changes.
-- **Tests:** `test_started_order_*` and `test_own_order_*` in tests/test_what_if_resolution.py, and `StartedOrderTest`.
+- **Tests:** `test_started_order_*` and `test_own_order_*` in tests/end_to_end/what_if/test_what_if_resolution.py, and `StartedOrderTest`.
 - **Cost:** an order table's entry has 48 bytes instead of 40, in model version 4. Such a watch takes two more queries.
   Speed is not measured.
 - **Limits:** an order that an earlier model version started has no serial number, and keeps the probability 0.

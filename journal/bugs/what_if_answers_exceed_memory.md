@@ -14,7 +14,7 @@
 the 150 replications take 40 s instead of 11 s, because only an aggregation advances it, and aggregations pause for up to 2 s.
 A job that has nothing else to do now skips that pause (5 s).
 
-**Tests.** `tests/test_what_if_memory.py`. The test of orders checks only the answers: the heap that loading them leaves
+**Tests.** `tests/end_to_end/what_if/test_what_if_memory.py`. The test of orders checks only the answers: the heap that loading them leaves
 varies too much for a limit.
 
 **Cost.** Concurrent large reads can get 503. With the default budget, a scenario whose runs each return over 384 KiB has fewer

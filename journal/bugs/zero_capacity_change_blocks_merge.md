@@ -5,7 +5,7 @@
 - **Cause:** The buffer's predecessor sent no requests, so the buffer kept the credit of the merge for a part
   that might never come.
 - **Fix:** The change switches that link to requests, as capacity 0 in the plant file does
-  (`plant/model/credit_mode.h`). Edits and the upgrade repeat the switch.
+  (`plant/flow/credit_mode.h`). Edits and the upgrade repeat the switch.
 - **Test:** `AdmissionTest.BufferChangedToCapacityZeroReservesNoSharedSlot`. It failed before the fix.
 - **Cost:** A new message in model version 4. Both objects use the general event handler, and their states have
   `structure`. Speed not measured.

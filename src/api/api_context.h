@@ -5,10 +5,10 @@
 #include <string>
 #include <vector>
 
-#include "api/admission.h"
+#include "api/ingest/admission.h"
 #include "api/metrics.h"
-#include "api/plant_query.h"
-#include "api/query_worker.h"
+#include "api/query/plant_query.h"
+#include "api/query/query_worker.h"
 #include "api/worker_pool.h"
 #include "base/clock.h"
 #include "http/router.h"

@@ -6,7 +6,7 @@
 #include <nlohmann/json.hpp>
 #include <utility>
 
-#include "api/readings_parser.h"
+#include "api/ingest/readings_parser.h"
 #include "api/request_guard.h"
 #include "api/request_metrics.h"
 #include "api/routes.h"

@@ -10,7 +10,7 @@
 
 #include "api/metrics.h"
 #include "base/clock.h"
-#include "formats/tag_map.h"
+#include "formats/series/tag_map.h"
 #include "http/router.h"
 
 namespace twinwarp {

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "api/api_context.h"
-#include "formats/tag_map.h"
+#include "formats/series/tag_map.h"
 
 // Each function is defined in the file named after its routes.
 namespace twinwarp {

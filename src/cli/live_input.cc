@@ -8,7 +8,7 @@
 #include "absl/strings/match.h"
 #include "cli/json_file.h"
 #include "cli/request_retry.h"
-#include "formats/order_csv.h"
+#include "formats/csv/order_csv.h"
 
 namespace twinwarp {
 

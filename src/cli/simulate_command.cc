@@ -13,13 +13,13 @@
 #include "cli/json_file.h"
 #include "cli/live_input.h"
 #include "formats/readings_file.h"
+#include "plant/changes/changes.h"
+#include "plant/definition/sensors.h"
 #include "plant/file/plant_file.h"
 #include "plant/kpi/deadlock.h"
 #include "plant/kpi/kpi.h"
 #include "plant/kpi/parts.h"
 #include "plant/kpi/state_json.h"
-#include "plant/model/changes.h"
-#include "plant/model/sensors.h"
 #include "plant/model/simulation.h"
 
 namespace twinwarp {

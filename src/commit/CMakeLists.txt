@@ -1,1 +1,1 @@
-twinwarp_add_layer(commit DEPENDS twinwarp_consensus twinwarp_membership)
+twinwarp_add_layer(commit DEPENDS twinwarp_membership twinwarp_sources)

@@ -9,15 +9,15 @@
 #include <utility>
 #include <vector>
 
+#include "clock/cluster_clock.h"
 #include "cluster/control.pb.h"
 #include "cluster/node_context.h"
 #include "commit/bulk_steps.h"
-#include "commit/cluster_clock.h"
 #include "commit/grant_table.h"
-#include "commit/loss_announcer.h"
-#include "commit/source_table.h"
 #include "consensus/proposer.h"
 #include "flow/flow_controller.h"
+#include "sources/loss_announcer.h"
+#include "sources/source_table.h"
 
 namespace twinwarp {
 

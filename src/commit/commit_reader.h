@@ -9,7 +9,7 @@
 
 #include "base/lifetime.h"
 #include "cluster/cluster_view.h"
-#include "commit/coordinator_client.h"
+#include "cluster/coordinator_client.h"
 
 namespace twinwarp {
 

@@ -7,9 +7,9 @@
 #include <string>
 
 #include "base/lifetime.h"
+#include "clock/cluster_clock.h"
 #include "cluster/control.pb.h"
 #include "cluster/node_context.h"
-#include "commit/cluster_clock.h"
 #include "commit/grant_relay.h"
 
 namespace twinwarp {

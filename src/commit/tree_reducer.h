@@ -6,7 +6,7 @@
 
 #include "cluster/control.pb.h"
 #include "cluster/node_context.h"
-#include "membership/placement.h"
+#include "placement/placement.h"
 #include "rpc/reduction.h"
 
 namespace twinwarp {

@@ -9,8 +9,8 @@
 #include "client/cluster_fetch.h"
 #include "client/reading_json.h"
 #include "formats/raw_value.h"
-#include "plant/model/names.h"
-#include "plant/model/sensors.h"
+#include "plant/definition/names.h"
+#include "plant/definition/sensors.h"
 
 namespace twinwarp {
 namespace {

@@ -3,7 +3,7 @@
 #include <memory>
 
 #include "client/cluster_client.h"
-#include "plant/model/definition.h"
+#include "plant/definition/definition.h"
 
 namespace twinwarp {
 

@@ -5,8 +5,8 @@
 
 #include <nlohmann/json.hpp>
 
-#include "formats/mqtt_decoder.h"
-#include "plant/model/sensors.h"
+#include "formats/mqtt/mqtt_decoder.h"
+#include "plant/definition/sensors.h"
 
 namespace twinwarp {
 namespace {

@@ -3,8 +3,8 @@
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 
-#include "formats/mqtt_reading.h"
-#include "plant/model/sensors.h"
+#include "formats/mqtt/mqtt_reading.h"
+#include "plant/definition/sensors.h"
 
 namespace twinwarp {
 namespace {

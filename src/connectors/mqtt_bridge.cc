@@ -16,7 +16,7 @@
 #include "connectors/pending_readings.h"
 #include "connectors/refusal_publisher.h"
 #include "connectors/series_claimer.h"
-#include "plant/model/sensors.h"
+#include "plant/definition/sensors.h"
 
 namespace twinwarp {
 namespace {

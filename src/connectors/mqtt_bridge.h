@@ -7,7 +7,7 @@
 #include "client/cluster_client.h"
 #include "connectors/mqtt_session.h"
 #include "connectors/write_statistics.h"
-#include "formats/mqtt_decoder.h"
+#include "formats/mqtt/mqtt_decoder.h"
 
 namespace twinwarp {
 

@@ -8,7 +8,7 @@
 
 #include "absl/status/statusor.h"
 #include "base/time.h"
-#include "formats/mqtt_message.h"
+#include "formats/mqtt/mqtt_message.h"
 
 struct mosquitto;
 

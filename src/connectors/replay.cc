@@ -11,8 +11,8 @@
 #include "kernel/sequential_engine.h"
 #include "model/live_plant.h"
 #include "model/plant_version.h"
+#include "plant/definition/sensors.h"
 #include "plant/model/plant_model.h"
-#include "plant/model/sensors.h"
 
 namespace twinwarp {
 namespace {

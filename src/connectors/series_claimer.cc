@@ -3,7 +3,7 @@
 #include <utility>
 
 #include "ingest/series_claim_store.h"
-#include "plant/model/sensors.h"
+#include "plant/definition/sensors.h"
 
 namespace twinwarp {
 

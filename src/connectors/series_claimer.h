@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "client/reading_writer.h"
-#include "formats/series_resolver.h"
+#include "formats/series/series_resolver.h"
 #include "ingest/series.pb.h"
 
 namespace twinwarp {

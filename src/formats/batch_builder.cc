@@ -5,8 +5,8 @@
 #include <algorithm>
 #include <array>
 
-#include "formats/field_names.h"
-#include "plant/model/sensors.h"
+#include "formats/series/field_names.h"
+#include "plant/definition/sensors.h"
 
 namespace twinwarp {
 

@@ -7,10 +7,10 @@
 #include <vector>
 
 #include "absl/container/flat_hash_map.h"
-#include "formats/context_monitor.h"
 #include "formats/ignored_counts.h"
 #include "formats/raw_value.h"
-#include "formats/series_resolver.h"
+#include "formats/series/context_monitor.h"
+#include "formats/series/series_resolver.h"
 
 // The steps that every format shares after parsing. Each item of input ends as
 // exactly one reading, refusal or ignored count of a ReadingBatch.

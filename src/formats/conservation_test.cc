@@ -2,8 +2,8 @@
 
 #include <random>
 
-#include "formats/line_protocol_decoder.h"
-#include "formats/mqtt_decoder.h"
+#include "formats/line_protocol/line_protocol_decoder.h"
+#include "formats/mqtt/mqtt_decoder.h"
 #include "formats/readings_file.h"
 #include "formats/sparkplug.pb.h"
 #include "formats/test_plant.h"

@@ -2,9 +2,9 @@
 
 #include <string>
 
-#include "formats/csv_time.h"
-#include "formats/field_names.h"
-#include "formats/tag_map.h"
+#include "formats/csv/csv_time.h"
+#include "formats/series/field_names.h"
+#include "formats/series/tag_map.h"
 
 namespace twinwarp {
 

@@ -6,7 +6,7 @@
 #include <set>
 
 #include "absl/strings/str_replace.h"
-#include "formats/csv_readers.h"
+#include "formats/csv/csv_readers.h"
 
 namespace twinwarp {
 namespace {

@@ -10,8 +10,8 @@
 
 #include "absl/strings/str_replace.h"
 #include "absl/strings/str_split.h"
-#include "formats/field_names.h"
 #include "formats/parse_number.h"
+#include "formats/series/field_names.h"
 
 namespace twinwarp {
 namespace {

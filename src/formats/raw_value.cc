@@ -12,11 +12,11 @@
 #include "absl/strings/ascii.h"
 #include "base/status.h"
 #include "client/reading_json.h"
-#include "formats/field_names.h"
 #include "formats/parse_number.h"
 #include "formats/quality.h"
-#include "plant/model/sensor_values.h"
-#include "plant/model/sensors.h"
+#include "formats/series/field_names.h"
+#include "plant/definition/sensor_values.h"
+#include "plant/definition/sensors.h"
 
 namespace twinwarp {
 namespace {

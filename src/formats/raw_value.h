@@ -6,9 +6,9 @@
 #include <variant>
 
 #include "absl/status/statusor.h"
-#include "formats/csv_table.h"
+#include "formats/csv/csv_table.h"
 #include "kernel/reading.h"
-#include "plant/model/definition.h"
+#include "plant/definition/definition.h"
 
 namespace twinwarp {
 

@@ -5,8 +5,8 @@
 #include <algorithm>
 
 #include "base/status.h"
-#include "formats/field_names.h"
 #include "formats/raw_value.h"
+#include "formats/series/field_names.h"
 
 namespace twinwarp {
 

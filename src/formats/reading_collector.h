@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "formats/batch_builder.h"
-#include "formats/csv_table.h"
+#include "formats/csv/csv_table.h"
 #include "formats/readings_file.h"
 
 namespace twinwarp {

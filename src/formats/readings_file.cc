@@ -7,9 +7,9 @@
 #include "base/files.h"
 #include "base/status.h"
 #include "client/reading_json.h"
-#include "formats/csv_readers.h"
+#include "formats/csv/csv_readers.h"
 #include "formats/reading_collector.h"
-#include "plant/model/sensors.h"
+#include "plant/definition/sensors.h"
 
 namespace twinwarp {
 namespace {

@@ -12,7 +12,7 @@
 #include "formats/format_options.h"
 #include "formats/ignored_counts.h"
 #include "kernel/reading.h"
-#include "plant/model/definition.h"
+#include "plant/definition/definition.h"
 
 namespace twinwarp {
 

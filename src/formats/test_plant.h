@@ -7,8 +7,8 @@
 
 #include "client/reading_json.h"
 #include "formats/batch_builder.h"
+#include "plant/definition/sensors.h"
 #include "plant/file/plant_file.h"
-#include "plant/model/sensors.h"
 
 // For the tests and fuzzers of the formats.
 namespace twinwarp {

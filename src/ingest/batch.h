@@ -5,10 +5,10 @@
 #include <string>
 #include <vector>
 
-#include "commit/request_arrival.h"
 #include "flow/request_control.h"
 #include "ingest/series.pb.h"
 #include "kernel/reading.h"
+#include "sources/request_arrival.h"
 
 namespace twinwarp {
 

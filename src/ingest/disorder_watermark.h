@@ -5,8 +5,8 @@
 #include <span>
 
 #include "cluster/cluster.pb.h"
-#include "commit/source_table.h"
 #include "ingest/batch.h"
+#include "sources/source_table.h"
 
 namespace twinwarp {
 

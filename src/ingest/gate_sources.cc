@@ -4,7 +4,7 @@
 #include <utility>
 
 #include "absl/container/flat_hash_set.h"
-#include "membership/placement.h"
+#include "placement/placement.h"
 #include "storage/storage_key.h"
 
 namespace twinwarp {

@@ -8,7 +8,7 @@
 
 #include "flow/flow_controller.h"
 #include "history/codec.h"
-#include "membership/placement.h"
+#include "placement/placement.h"
 #include "replication/disk_health.h"
 
 namespace twinwarp {

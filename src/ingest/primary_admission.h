@@ -9,8 +9,8 @@
 #include <vector>
 
 #include "base/lifetime.h"
+#include "clock/cluster_clock.h"
 #include "cluster/control.pb.h"
-#include "commit/cluster_clock.h"
 #include "commit/grant_issuer.h"
 #include "commit/grant_relay.h"
 #include "flow/admission_pacer.h"

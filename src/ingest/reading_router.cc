@@ -10,7 +10,7 @@
 #include "flow/flow_controller.h"
 #include "flow/overload_error.h"
 #include "history/codec.h"
-#include "membership/placement.h"
+#include "placement/placement.h"
 
 namespace twinwarp {
 namespace {

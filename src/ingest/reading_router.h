@@ -12,10 +12,10 @@
 #include "base/retry_policy.h"
 #include "cluster/route_finder.h"
 #include "commit/grant_relay.h"
-#include "commit/hold_registrar.h"
-#include "commit/watermark_relay.h"
 #include "ingest/batch.h"
 #include "ingest/ingest.pb.h"
+#include "sources/hold_registrar.h"
+#include "sources/watermark_relay.h"
 
 namespace twinwarp {
 

@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "plant/model/sensors.h"
+#include "plant/definition/sensors.h"
 
 namespace twinwarp {
 namespace {

@@ -14,9 +14,9 @@
 #include "connectors/cluster_plant.h"
 #include "loadgen/commit_lag_sampler.h"
 #include "model/revision/plant_source.h"
+#include "plant/definition/sensors.h"
 #include "plant/file/plant_file.h"
 #include "plant/kpi/kpi.h"
-#include "plant/model/sensors.h"
 
 namespace twinwarp {
 namespace {

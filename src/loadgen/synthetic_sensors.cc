@@ -7,7 +7,7 @@
 #include <utility>
 
 #include "model/revision/migration.h"
-#include "plant/model/changes.h"
+#include "plant/changes/changes.h"
 
 namespace twinwarp {
 namespace {

@@ -1,1 +1,1 @@
-twinwarp_add_layer(membership DEPENDS twinwarp_cluster)
+twinwarp_add_layer(membership DEPENDS twinwarp_placement)

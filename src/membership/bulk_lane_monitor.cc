@@ -4,7 +4,7 @@
 #include <map>
 
 #include "membership/bulk_ping.h"
-#include "membership/placement.h"
+#include "placement/placement.h"
 
 namespace twinwarp {
 

@@ -4,7 +4,7 @@
 #include <set>
 
 #include "cluster/settings.h"
-#include "membership/placement.h"
+#include "placement/placement.h"
 
 namespace twinwarp {
 

@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <utility>
 
-#include "membership/placement.h"
 #include "membership/slow_node_detector.h"
+#include "placement/placement.h"
 
 namespace twinwarp {
 namespace {

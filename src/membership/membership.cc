@@ -9,7 +9,7 @@
 #include "base/check.h"
 #include "cluster/settings.h"
 #include "cluster/timeouts.h"
-#include "membership/placement.h"
+#include "placement/placement.h"
 
 namespace twinwarp {
 namespace {

@@ -2,7 +2,7 @@
 
 #include "cluster/control.pb.h"
 #include "membership/bulk_ping.h"
-#include "membership/placement.h"
+#include "placement/placement.h"
 
 namespace twinwarp {
 namespace {

@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "membership/placement.h"
+#include "placement/placement.h"
 
 namespace twinwarp {
 

@@ -12,9 +12,9 @@
 #include "model/version2/reader.h"
 #include "model/version3/migration.h"
 #include "model/version3/reader.h"
-#include "plant/model/event_rate.h"
+#include "plant/definition/event_rate.h"
+#include "plant/definition/sensors.h"
 #include "plant/model/plant_model.h"
-#include "plant/model/sensors.h"
 
 namespace twinwarp {
 namespace {

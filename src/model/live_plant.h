@@ -6,7 +6,7 @@
 
 #include "absl/status/statusor.h"
 #include "model/partitioned_model.h"
-#include "plant/model/definition.h"
+#include "plant/definition/definition.h"
 
 namespace twinwarp {
 

@@ -6,10 +6,10 @@
 
 #include "absl/functional/function_ref.h"
 #include "kernel/snapshot.h"
-#include "plant/model/tracking_hooks.h"
-#include "plant/model/tracking_records.h"
-#include "plant/model/transit_time.h"
+#include "plant/flow/transit_time.h"
 #include "plant/tracking/resumption.h"
+#include "plant/tracking/tracking_hooks.h"
+#include "plant/tracking/tracking_records.h"
 
 namespace twinwarp {
 

@@ -9,7 +9,7 @@
 #include <thread>
 
 #include "absl/strings/str_replace.h"
-#include "api/admission.h"
+#include "api/ingest/admission.h"
 #include "base/files.h"
 
 namespace twinwarp {

@@ -10,8 +10,8 @@
 #include "node/allocator.h"
 #include "node/secrets.h"
 #include "node/slow_plant_model.h"
+#include "plant/definition/event_rate.h"
 #include "plant/file/plant_file.h"
-#include "plant/model/event_rate.h"
 
 namespace twinwarp {
 

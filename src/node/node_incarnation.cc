@@ -6,7 +6,7 @@
 
 #include <boost/asio/post.hpp>
 
-#include "api/scenario_routes.h"
+#include "api/scenario/scenario_routes.h"
 #include "node/allocator.h"
 #include "node/backup_routes.h"
 #include "node/credentials.h"

@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 
 #include "absl/strings/numbers.h"
-#include "api/settings_json.h"
+#include "api/admin/settings_json.h"
 #include "cluster/settings.h"
 #include "http/request_parsing.h"
 #include "node/cluster_config.h"

@@ -1,8 +1,8 @@
 # The event handler is one translation unit, so that its rules can be
 # instantiated for each Profile and inlined. See journal/plant-handler-speed.md.
 set_source_files_properties(
-  model/availability.cc model/flow.cc model/jobs.cc handler/plant_model.cc
-  model/routing.cc
+  resources/availability.cc flow/flow.cc flow/jobs.cc handler/plant_model.cc
+  flow/routing.cc
   PROPERTIES UNITY_GROUP handler)
 
 # Boost.Graph hides the overloads of get() that boost::disjoint_sets needs.

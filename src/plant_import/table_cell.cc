@@ -13,7 +13,7 @@
 #include "absl/strings/str_replace.h"
 #include "absl/strings/str_split.h"
 #include "base/status.h"
-#include "plant/model/distribution.h"
+#include "plant/definition/distribution.h"
 
 namespace twinwarp {
 namespace {

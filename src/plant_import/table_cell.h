@@ -6,8 +6,8 @@
 #include <string_view>
 
 #include "absl/status/statusor.h"
-#include "formats/csv_table.h"
-#include "formats/csv_time.h"
+#include "formats/csv/csv_table.h"
+#include "formats/csv/csv_time.h"
 
 // Converts the cells of a plant's tables to the values of a plant file.
 namespace twinwarp {

@@ -5,7 +5,7 @@
 #include <algorithm>
 
 #include "flow/overload_error.h"
-#include "membership/placement.h"
+#include "placement/placement.h"
 
 namespace twinwarp {
 namespace {

@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "membership/placement.h"
+#include "placement/placement.h"
 #include "storage/storage_key.h"
 
 namespace twinwarp {

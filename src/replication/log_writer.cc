@@ -5,7 +5,7 @@
 #include <utility>
 
 #include "history/codec.h"
-#include "membership/placement.h"
+#include "placement/placement.h"
 
 namespace twinwarp {
 

@@ -12,7 +12,7 @@
 #include "base/semaphore.h"
 #include "history/segment.h"
 #include "membership/peer_monitor.h"
-#include "membership/placement.h"
+#include "placement/placement.h"
 #include "replication/replication.pb.h"
 #include "replication/tail_pages.h"
 #include "rpc/retry.h"

@@ -7,7 +7,7 @@
 #include <tuple>
 #include <utility>
 
-#include "membership/placement.h"
+#include "placement/placement.h"
 #include "replication/disk_health.h"
 #include "storage/file_bytes.h"
 #include "storage/storage_key.h"

@@ -12,7 +12,7 @@
 
 #include "base/clock.h"
 #include "model/plant_version.h"
-#include "plant/model/definition.h"
+#include "plant/definition/definition.h"
 #include "scenario/executor.h"
 #include "scenario/scheduler/fork_relay_tree.h"
 #include "scenario/scheduler/run_cost_model.h"

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "membership/placement.h"
+#include "placement/placement.h"
 
 namespace twinwarp {
 namespace {

@@ -6,9 +6,9 @@
 #include <nlohmann/json.hpp>
 
 #include "base/status.h"
-#include "plant/model/changes.h"
-#include "plant/model/names.h"
-#include "plant/model/sensors.h"
+#include "plant/changes/changes.h"
+#include "plant/definition/names.h"
+#include "plant/definition/sensors.h"
 #include "scenario/arithmetic.h"
 #include "scenario/metrics.h"
 

@@ -9,7 +9,7 @@
 
 #include "absl/status/statusor.h"
 #include "kernel/reading.h"
-#include "plant/model/definition.h"
+#include "plant/definition/definition.h"
 #include "scenario/scenario.pb.h"
 #include "scenario/window.h"
 

@@ -8,7 +8,7 @@
 
 #include "cluster/settings.h"
 #include "cluster/timeouts.h"
-#include "commit/fenced_command.h"
+#include "control/fenced_command.h"
 #include "model/plant_version.h"
 #include "rpc/retry.h"
 #include "scenario/membership.h"

@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <map>
 
-#include "plant/model/lead_time.h"
-#include "plant/model/parameters.h"
+#include "plant/definition/lead_time.h"
+#include "plant/definition/parameters.h"
 #include "scenario/request.h"
 
 namespace twinwarp {

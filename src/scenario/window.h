@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "plant/model/clock_time.h"
+#include "plant/definition/clock_time.h"
 #include "scenario/scenario.pb.h"
 
 // The times of a request. Its KPIs cover a *window*, and its runs may continue

@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "base/record_codec.h"
-#include "membership/placement.h"
+#include "placement/placement.h"
 #include "scripted/scripted_cluster.h"
 
 namespace twinwarp::scripted {

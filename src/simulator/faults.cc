@@ -5,7 +5,7 @@
 #include <optional>
 
 #include "cluster/settings.h"
-#include "membership/placement.h"
+#include "placement/placement.h"
 #include "simulator/abandoned_request.h"
 #include "simulator/duplicate_machine.h"
 #include "simulator/power_loss.h"

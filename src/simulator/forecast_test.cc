@@ -3,7 +3,7 @@
 #include <optional>
 
 #include "cluster/settings.h"
-#include "scenario/scheduler/forecaster.h"
+#include "scenario/forecast/forecaster.h"
 #include "simulator/simulated_cluster.h"
 
 namespace twinwarp::simulator {

@@ -5,7 +5,7 @@
 #include "base/compression.h"
 #include "kernel/sequential_engine.h"
 #include "model/plant_version.h"
-#include "plant/model/changes.h"
+#include "plant/changes/changes.h"
 #include "plant/model/plant_model.h"
 #include "simulator/sequential_replay.h"
 

@@ -2,7 +2,7 @@
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
-#include "membership/placement.h"
+#include "placement/placement.h"
 #include "simulator/scenario_fixture.h"
 
 namespace twinwarp::simulator {

@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "cluster/settings.h"
-#include "membership/placement.h"
+#include "placement/placement.h"
 #include "simulator/abandoned_request.h"
 #include "simulator/copy_checker.h"
 #include "simulator/data_loss.h"

@@ -1,7 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "cluster/settings.h"
-#include "membership/placement.h"
+#include "placement/placement.h"
 #include "simulator/simulated_cluster.h"
 
 namespace twinwarp::simulator {

@@ -5,10 +5,10 @@
 #include "model/live_plant.h"
 #include "model/plant_version.h"
 #include "model/revision/plant_edit.h"
+#include "plant/definition/sensor_values.h"
+#include "plant/definition/sensors.h"
 #include "plant/kpi/parts.h"
 #include "plant/model/plant_model.h"
-#include "plant/model/sensor_values.h"
-#include "plant/model/sensors.h"
 #include "simulator/test_model.h"
 
 namespace twinwarp::simulator {

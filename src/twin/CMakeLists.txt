@@ -1,1 +1,1 @@
-twinwarp_add_layer(twin DEPENDS twinwarp_ingest twinwarp_query)
+twinwarp_add_layer(twin DEPENDS twinwarp_control twinwarp_ingest twinwarp_query)

@@ -5,7 +5,6 @@
 #include <optional>
 
 #include "cluster/revision.pb.h"
-#include "commit/participant_machine.h"
 #include "commit/tree_reducer.h"
 #include "ingest/primary_admission.h"
 #include "membership/bulk_lane_monitor.h"
@@ -16,6 +15,7 @@
 #include "replication/lp_recovery.h"
 #include "twin/live_timeline.h"
 #include "twin/node_state.h"
+#include "twin/participant_machine.h"
 #include "twin/twin_service.h"
 
 namespace twinwarp {

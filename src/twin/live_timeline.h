@@ -7,7 +7,7 @@
 #include <utility>
 #include <vector>
 
-#include "commit/cluster_clock.h"
+#include "clock/cluster_clock.h"
 #include "kernel/time_warp_engine.h"
 #include "replication/log_writer.h"
 #include "twin/bulk_recorder.h"

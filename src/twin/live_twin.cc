@@ -5,8 +5,8 @@
 #include <algorithm>
 #include <utility>
 
-#include "commit/fenced_command.h"
-#include "commit/loss_declaration.h"
+#include "control/fenced_command.h"
+#include "control/loss_declaration.h"
 #include "history/codec.h"
 #include "rpc/retry.h"
 #include "twin/twin_node.h"

@@ -4,9 +4,9 @@
 #include <set>
 #include <string>
 
+#include "cluster/coordinator_client.h"
 #include "commit/commit_reader.h"
-#include "commit/control_node.h"
-#include "commit/coordinator_client.h"
+#include "control/control_node.h"
 #include "ingest/reading_router.h"
 #include "ingest/series_registry.h"
 #include "twin/participant.h"

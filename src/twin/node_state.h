@@ -1,7 +1,7 @@
 #pragma once
 
+#include "clock/cluster_clock.h"
 #include "cluster/cluster_view.h"
-#include "commit/cluster_clock.h"
 #include "commit/grant_relay.h"
 #include "flow/memory_account.h"
 #include "history/scrubber.h"

@@ -150,7 +150,7 @@ class TwinService {
                                Callback<pb::Settings> done,
                                RequestCheck check_awaited = absl::OkStatus) = 0;
 
-  // See commit/revision_switcher.h. It takes as long as loading the model.
+  // See control/revision_switcher.h. It takes as long as loading the model.
   virtual void apply_revision(pb::Revision revision,
                               Callback<pb::VersionSwitch> done,
                               RequestCheck check_awaited = absl::OkStatus) = 0;

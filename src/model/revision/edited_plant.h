@@ -9,7 +9,7 @@
 #include "model/revision/plant_edit.h"
 #include "model/revision/plant_source.h"
 #include "plant/model/simulation.h"
-#include "plant/model/test_plant.h"
+#include "plant/testing/test_plant.h"
 
 namespace twinwarp::plant {
 

@@ -7,7 +7,7 @@
 
 #include "model/revision/edited_plant.h"
 #include "plant/kpi/deadlock.h"
-#include "plant/model/invariants.h"
+#include "plant/testing/invariants.h"
 
 namespace twinwarp::plant {
 namespace {

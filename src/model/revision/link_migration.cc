@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "plant/model/held_parts.h"
+#include "plant/state/held_parts.h"
 
 namespace twinwarp::plant {
 namespace {

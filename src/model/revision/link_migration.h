@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "plant/model/step.h"
+#include "plant/state/step.h"
 
 namespace twinwarp::plant {
 

@@ -5,7 +5,7 @@
 
 #include "absl/functional/function_ref.h"
 #include "absl/status/statusor.h"
-#include "plant/model/definition.h"
+#include "plant/definition/definition.h"
 #include "plant/numbering.pb.h"
 
 namespace twinwarp {

@@ -4,8 +4,8 @@
 
 #include "model/revision/edited_plant.h"
 #include "model/version3/migration.h"
-#include "plant/model/invariants.h"
-#include "plant/model/orders.h"
+#include "plant/orders/orders.h"
+#include "plant/testing/invariants.h"
 
 namespace twinwarp::plant {
 namespace {

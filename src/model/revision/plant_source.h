@@ -7,7 +7,7 @@
 
 #include "absl/status/statusor.h"
 #include "model/partitioned_model.h"
-#include "plant/model/definition.h"
+#include "plant/definition/definition.h"
 #include "plant/numbering.pb.h"
 
 // The stored form of a plant's revisions. ModelSource::definition is the

@@ -3,8 +3,8 @@
 
 #include "absl/strings/str_replace.h"
 #include "model/revision/edited_plant.h"
-#include "plant/model/invariants.h"
-#include "plant/model/random_plant.h"
+#include "plant/testing/invariants.h"
+#include "plant/testing/random_plant.h"
 #include "plant/tracking/directory.h"
 
 namespace twinwarp::plant {

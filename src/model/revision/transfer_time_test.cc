@@ -4,7 +4,7 @@
 
 #include "model/revision/edited_plant.h"
 #include "model/version3/reader.h"
-#include "plant/model/invariants.h"
+#include "plant/testing/invariants.h"
 #include "plant/tracking/test_line.h"
 
 namespace twinwarp::plant {

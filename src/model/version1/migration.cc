@@ -6,9 +6,9 @@
 #include "absl/container/flat_hash_map.h"
 #include "model/resumption_event.h"
 #include "model/version1/records.h"
-#include "plant/model/held_parts.h"
-#include "plant/model/step.h"
-#include "plant/model/tracking_records.h"
+#include "plant/state/held_parts.h"
+#include "plant/state/step.h"
+#include "plant/tracking/tracking_records.h"
 
 namespace twinwarp::version1 {
 namespace {

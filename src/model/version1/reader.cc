@@ -5,8 +5,8 @@
 
 #include "model/version1/records.h"
 #include "model/version2/reader.h"
-#include "plant/model/current_object.h"
-#include "plant/model/held_parts.h"
+#include "plant/state/current_object.h"
+#include "plant/state/held_parts.h"
 
 namespace twinwarp::version1 {
 namespace {

@@ -1,11 +1,11 @@
 #pragma once
 
 // What the states of model version 1 have and the current ones lack. All else
-// is as in src/plant/model; see docs/formats.md. Never change these layouts.
+// is as in src/plant/state; see docs/formats.md. Never change these layouts.
 
 #include <cstdint>
 
-#include "plant/model/state.h"
+#include "plant/state/state.h"
 
 namespace twinwarp::version1 {
 

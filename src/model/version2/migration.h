@@ -3,7 +3,7 @@
 #include <memory>
 
 #include "kernel/snapshot.h"
-#include "plant/model/definition.h"
+#include "plant/definition/definition.h"
 
 namespace twinwarp::version2 {
 

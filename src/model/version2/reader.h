@@ -4,8 +4,9 @@
 
 namespace twinwarp::version2 {
 
-// Gives the answers of model version 2. tests/test_stored_cluster.py compares
-// them with those that its release recorded.
+// Gives the answers of model version 2.
+// tests/end_to_end/storage/test_stored_cluster.py compares them with those that
+// its release recorded.
 class Reader : public version3::Reader {
  public:
   using version3::Reader::Reader;

@@ -4,9 +4,9 @@
 #include <utility>
 
 #include "base/record_codec.h"
-#include "plant/model/current_object.h"
-#include "plant/model/object_profile.h"
-#include "plant/model/sensors.h"
+#include "plant/definition/object_profile.h"
+#include "plant/definition/sensors.h"
+#include "plant/state/current_object.h"
 
 namespace twinwarp::version2 {
 

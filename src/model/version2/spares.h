@@ -4,7 +4,7 @@
 
 #include "kernel/snapshot.h"
 #include "model/revision/difference.h"
-#include "plant/model/definition.h"
+#include "plant/definition/definition.h"
 
 namespace twinwarp::version2 {
 

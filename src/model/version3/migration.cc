@@ -5,9 +5,9 @@
 
 #include "absl/container/flat_hash_map.h"
 #include "model/resumption_event.h"
-#include "plant/model/held_parts.h"
-#include "plant/model/orders.h"
-#include "plant/model/transit_time.h"
+#include "plant/flow/transit_time.h"
+#include "plant/orders/orders.h"
+#include "plant/state/held_parts.h"
 
 namespace twinwarp::version3 {
 

@@ -4,7 +4,7 @@
 #include <nlohmann/json.hpp>
 #include <set>
 
-#include "plant/model/records.h"
+#include "plant/state/records.h"
 
 namespace twinwarp::version3 {
 

@@ -4,8 +4,9 @@
 
 namespace twinwarp::version3 {
 
-// Gives the answers of model version 3. tests/test_stored_cluster.py compares
-// them with those that its release recorded.
+// Gives the answers of model version 3.
+// tests/end_to_end/storage/test_stored_cluster.py compares them with those that
+// its release recorded.
 class Reader : public PlantVersion {
  public:
   using PlantVersion::PlantVersion;

@@ -5,7 +5,7 @@
 #include <optional>
 
 #include "plant/estimation/observations.h"
-#include "plant/model/failure_times.h"
+#include "plant/resources/failure_times.h"
 
 namespace twinwarp::plant {
 namespace {

@@ -5,8 +5,8 @@
 
 #include <vector>
 
-#include "plant/model/parameters.h"
-#include "plant/model/tracking_hooks.h"
+#include "plant/definition/parameters.h"
+#include "plant/tracking/tracking_hooks.h"
 
 namespace twinwarp::plant {
 

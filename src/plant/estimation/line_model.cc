@@ -6,7 +6,7 @@
 #include <utility>
 
 #include "absl/container/flat_hash_set.h"
-#include "plant/model/failure_times.h"
+#include "plant/resources/failure_times.h"
 
 namespace twinwarp::plant {
 namespace {

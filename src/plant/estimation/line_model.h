@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "plant/estimation/records.h"
-#include "plant/model/step.h"
+#include "plant/state/step.h"
 
 namespace twinwarp::plant {
 

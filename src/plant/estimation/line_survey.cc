@@ -9,8 +9,8 @@
 #include "absl/container/flat_hash_set.h"
 #include "plant/estimation/line_model.h"
 #include "plant/estimation/observations.h"
-#include "plant/model/failure_times.h"
-#include "plant/model/tracking_hooks.h"
+#include "plant/resources/failure_times.h"
+#include "plant/tracking/tracking_hooks.h"
 
 namespace twinwarp::plant {
 namespace {

@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <utility>
 
-#include "plant/model/failure_times.h"
-#include "plant/model/tracking_hooks.h"
+#include "plant/resources/failure_times.h"
+#include "plant/tracking/tracking_hooks.h"
 
 namespace twinwarp::plant {
 namespace {

@@ -1,13 +1,13 @@
 #pragma once
 
 // The sufficient statistics of plant/estimation/estimates.h. They are records
-// (plant/model/records.h), so a fork has them without reading any history. The
+// (plant/state/records.h), so a fork has them without reading any history. The
 // counts and sums decay with age.
 
 #include <array>
 #include <cstdint>
 
-#include "plant/model/state.h"
+#include "plant/state/state.h"
 
 namespace twinwarp::plant {
 

@@ -2,9 +2,9 @@
 
 #include <algorithm>
 
+#include "plant/definition/event_rate.h"
+#include "plant/definition/instant_supply.h"
 #include "plant/file/plant_draft.h"
-#include "plant/model/event_rate.h"
-#include "plant/model/instant_supply.h"
 
 namespace twinwarp::plant {
 namespace {

@@ -7,7 +7,7 @@
 #include <set>
 
 #include "absl/strings/ascii.h"
-#include "plant/model/names.h"
+#include "plant/definition/names.h"
 
 namespace twinwarp::plant {
 namespace {

@@ -4,8 +4,8 @@
 
 #include <nlohmann/json.hpp>
 
+#include "plant/definition/object_profile.h"
 #include "plant/file/plant_draft.h"
-#include "plant/model/object_profile.h"
 
 namespace twinwarp::plant {
 namespace {

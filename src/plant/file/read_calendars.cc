@@ -3,8 +3,8 @@
 #include "absl/time/civil_time.h"
 #include "absl/time/time.h"
 #include "kernel/reading.h"
+#include "plant/definition/names.h"
 #include "plant/file/plant_draft.h"
-#include "plant/model/names.h"
 
 namespace twinwarp::plant {
 namespace {

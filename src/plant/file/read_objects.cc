@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <numeric>
 
+#include "plant/definition/names.h"
 #include "plant/file/plant_draft.h"
-#include "plant/model/names.h"
 
 namespace twinwarp::plant {
 namespace {

@@ -2,9 +2,9 @@
 
 #include <limits>
 
+#include "plant/definition/names.h"
+#include "plant/definition/sensors.h"
 #include "plant/file/plant_draft.h"
-#include "plant/model/names.h"
-#include "plant/model/sensors.h"
 
 namespace twinwarp::plant {
 namespace {

@@ -7,8 +7,8 @@
 #include <nlohmann/json.hpp>
 #include <set>
 
-#include "plant/model/state.h"
-#include "plant/model/test_plant.h"
+#include "plant/state/state.h"
+#include "plant/testing/test_plant.h"
 
 namespace twinwarp::plant {
 namespace {

@@ -5,11 +5,11 @@
 #include <limits>
 
 #include "kernel/sequential_engine.h"
-#include "plant/model/message.h"
+#include "plant/definition/sensor_values.h"
 #include "plant/model/plant_model.h"
-#include "plant/model/records.h"
-#include "plant/model/sensor_values.h"
-#include "plant/model/tracking_hooks.h"
+#include "plant/state/message.h"
+#include "plant/state/records.h"
+#include "plant/tracking/tracking_hooks.h"
 
 namespace twinwarp::plant {
 namespace {

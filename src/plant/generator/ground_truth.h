@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "kernel/snapshot.h"
-#include "plant/model/definition.h"
+#include "plant/definition/definition.h"
 
 namespace twinwarp::plant {
 

@@ -3,7 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "plant/generator/generator.h"
-#include "plant/model/test_plant.h"
+#include "plant/testing/test_plant.h"
 
 namespace twinwarp::plant {
 namespace {

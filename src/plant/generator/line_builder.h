@@ -7,10 +7,10 @@
 #include <string_view>
 #include <vector>
 
+#include "plant/definition/definition.h"
+#include "plant/definition/random.h"
 #include "plant/file/partition.h"
 #include "plant/generator/generator.h"
-#include "plant/model/definition.h"
-#include "plant/model/random.h"
 
 namespace twinwarp::plant {
 

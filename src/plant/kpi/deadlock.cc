@@ -4,9 +4,9 @@
 #include <span>
 
 #include "absl/container/flat_hash_set.h"
-#include "plant/model/current_object.h"
-#include "plant/model/held_parts.h"
-#include "plant/model/routing.h"
+#include "plant/flow/routing.h"
+#include "plant/state/current_object.h"
+#include "plant/state/held_parts.h"
 #include "plant/tracking/gates.h"
 
 namespace twinwarp::plant {

@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "kernel/snapshot.h"
-#include "plant/model/definition.h"
+#include "plant/definition/definition.h"
 
 namespace twinwarp::plant {
 

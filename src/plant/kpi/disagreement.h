@@ -7,7 +7,7 @@
 #include <string_view>
 
 #include "kernel/model.h"
-#include "plant/model/definition.h"
+#include "plant/definition/definition.h"
 
 namespace twinwarp::plant {
 

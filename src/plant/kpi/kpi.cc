@@ -7,10 +7,10 @@
 #include "absl/container/flat_hash_map.h"
 #include "base/cooperative_yield.h"
 #include "base/record_codec.h"
-#include "plant/model/current_object.h"
-#include "plant/model/held_parts.h"
-#include "plant/model/ideal_time.h"
-#include "plant/model/transit_time.h"
+#include "plant/flow/ideal_time.h"
+#include "plant/flow/transit_time.h"
+#include "plant/state/current_object.h"
+#include "plant/state/held_parts.h"
 
 namespace twinwarp::plant {
 namespace {

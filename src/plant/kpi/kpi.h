@@ -12,7 +12,7 @@
 #include "absl/functional/function_ref.h"
 #include "absl/status/statusor.h"
 #include "kernel/snapshot.h"
-#include "plant/model/definition.h"
+#include "plant/definition/definition.h"
 
 namespace twinwarp::plant {
 

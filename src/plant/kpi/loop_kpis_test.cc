@@ -4,7 +4,7 @@
 
 #include <random>
 
-#include "plant/model/test_plant.h"
+#include "plant/testing/test_plant.h"
 
 namespace twinwarp::plant {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "plant/model/held_parts.h"
+#include "plant/state/held_parts.h"
 #include "plant/tracking/directory.h"
 
 namespace twinwarp::plant {

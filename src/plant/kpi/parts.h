@@ -8,8 +8,8 @@
 #include <vector>
 
 #include "kernel/snapshot.h"
-#include "plant/model/definition.h"
-#include "plant/model/tracking_records.h"
+#include "plant/definition/definition.h"
+#include "plant/tracking/tracking_records.h"
 
 namespace twinwarp::plant {
 

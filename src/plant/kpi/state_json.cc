@@ -4,12 +4,12 @@
 #include <map>
 #include <nlohmann/json.hpp>
 
+#include "plant/definition/parameters.h"
 #include "plant/estimation/estimates.h"
+#include "plant/flow/transit_time.h"
 #include "plant/kpi/kpi.h"
-#include "plant/model/current_object.h"
-#include "plant/model/held_parts.h"
-#include "plant/model/parameters.h"
-#include "plant/model/transit_time.h"
+#include "plant/state/current_object.h"
+#include "plant/state/held_parts.h"
 
 namespace twinwarp::plant {
 namespace {

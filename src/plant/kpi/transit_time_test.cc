@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "plant/model/test_plant.h"
+#include "plant/testing/test_plant.h"
 
 namespace twinwarp::plant {
 namespace {

@@ -4,7 +4,7 @@
 #include <memory>
 
 #include "kernel/model.h"
-#include "plant/model/definition.h"
+#include "plant/definition/definition.h"
 
 namespace twinwarp::plant {
 

@@ -4,7 +4,7 @@
 #include <utility>
 #include <vector>
 
-#include "plant/model/lead_time.h"
+#include "plant/definition/lead_time.h"
 
 namespace twinwarp::plant {
 namespace {

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "kernel/tiling.h"
-#include "plant/model/definition.h"
+#include "plant/definition/definition.h"
 
 namespace twinwarp::plant {
 

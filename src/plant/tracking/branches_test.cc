@@ -4,9 +4,9 @@
 
 #include <set>
 
-#include "plant/model/random_plant.h"
-#include "plant/model/tracking_hooks.h"
+#include "plant/testing/random_plant.h"
 #include "plant/tracking/test_line.h"
+#include "plant/tracking/tracking_hooks.h"
 
 namespace twinwarp::plant {
 namespace {

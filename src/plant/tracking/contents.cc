@@ -2,9 +2,9 @@
 
 #include <algorithm>
 
-#include "plant/model/flow.h"
-#include "plant/model/jobs.h"
-#include "plant/model/orders.h"
+#include "plant/flow/flow.h"
+#include "plant/flow/jobs.h"
+#include "plant/orders/orders.h"
 #include "plant/tracking/directory.h"
 #include "plant/tracking/discrepancies.h"
 #include "plant/tracking/outages.h"

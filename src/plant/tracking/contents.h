@@ -3,9 +3,9 @@
 // Counters give flows, not contents: the number of parts between two gates is
 // an estimate, which evidence corrects in both directions.
 
-#include "plant/model/step.h"
-#include "plant/model/tracking_hooks.h"
-#include "plant/model/tracking_records.h"
+#include "plant/state/step.h"
+#include "plant/tracking/tracking_hooks.h"
+#include "plant/tracking/tracking_records.h"
 
 namespace twinwarp::plant {
 

@@ -2,12 +2,12 @@
 
 #include <algorithm>
 
+#include "plant/definition/sensor_values.h"
 #include "plant/estimation/observations.h"
-#include "plant/model/availability.h"
-#include "plant/model/failure_times.h"
-#include "plant/model/jobs.h"
-#include "plant/model/loans.h"
-#include "plant/model/sensor_values.h"
+#include "plant/flow/jobs.h"
+#include "plant/resources/availability.h"
+#include "plant/resources/failure_times.h"
+#include "plant/resources/loans.h"
 #include "plant/tracking/contents.h"
 #include "plant/tracking/gates.h"
 #include "plant/tracking/signals.h"

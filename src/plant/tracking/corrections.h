@@ -2,8 +2,8 @@
 
 // How the readings of declared sensors correct the model.
 
-#include "plant/model/step.h"
-#include "plant/model/tracking_hooks.h"
+#include "plant/state/step.h"
+#include "plant/tracking/tracking_hooks.h"
 
 namespace twinwarp::plant {
 

@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "plant/model/test_plant.h"
+#include "plant/testing/test_plant.h"
 
 namespace twinwarp::plant {
 namespace {

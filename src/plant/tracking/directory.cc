@@ -1,10 +1,10 @@
 #include "plant/tracking/directory.h"
 
-#include "plant/model/flow.h"
-#include "plant/model/jobs.h"
-#include "plant/model/loans.h"
-#include "plant/model/orders.h"
-#include "plant/model/transit_time.h"
+#include "plant/flow/flow.h"
+#include "plant/flow/jobs.h"
+#include "plant/flow/transit_time.h"
+#include "plant/orders/orders.h"
+#include "plant/resources/loans.h"
 
 namespace twinwarp::plant {
 namespace {

@@ -9,9 +9,9 @@
 
 #include <optional>
 
-#include "plant/model/step.h"
-#include "plant/model/tracking_hooks.h"
-#include "plant/model/tracking_records.h"
+#include "plant/state/step.h"
+#include "plant/tracking/tracking_hooks.h"
+#include "plant/tracking/tracking_records.h"
 
 namespace twinwarp::plant {
 

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "plant/model/step.h"
-#include "plant/model/tracking_hooks.h"
+#include "plant/state/step.h"
+#include "plant/tracking/tracking_hooks.h"
 
 namespace twinwarp::plant {
 

@@ -3,10 +3,10 @@
 #include <algorithm>
 #include <vector>
 
+#include "plant/definition/sensor_values.h"
 #include "plant/estimation/observations.h"
-#include "plant/model/availability.h"
-#include "plant/model/jobs.h"
-#include "plant/model/sensor_values.h"
+#include "plant/flow/jobs.h"
+#include "plant/resources/availability.h"
 #include "plant/tracking/directory.h"
 #include "plant/tracking/discrepancies.h"
 #include "plant/tracking/outages.h"

@@ -5,9 +5,9 @@
 // parts that make the two equal. Only a live plant has gates.
 
 #include "kernel/reading.h"
-#include "plant/model/step.h"
-#include "plant/model/tracking_hooks.h"
-#include "plant/model/tracking_records.h"
+#include "plant/state/step.h"
+#include "plant/tracking/tracking_hooks.h"
+#include "plant/tracking/tracking_records.h"
 
 namespace twinwarp::plant {
 

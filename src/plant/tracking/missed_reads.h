@@ -4,7 +4,7 @@
 // every later body overtakes it by an exchange. Unless it is let through, each
 // missed read would leave the reader's count one short for good.
 
-#include "plant/model/step.h"
+#include "plant/state/step.h"
 
 namespace twinwarp::plant {
 

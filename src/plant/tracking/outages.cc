@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <vector>
 
-#include "plant/model/jobs.h"
+#include "plant/flow/jobs.h"
 #include "plant/tracking/contents.h"
 #include "plant/tracking/gates.h"
 #include "plant/tracking/missed_reads.h"

@@ -4,7 +4,7 @@
 // modeled faster than it runs would queue its parts at the gate, while the real
 // ones wait in the buffer before the line.
 
-#include "plant/model/step.h"
+#include "plant/state/step.h"
 
 namespace twinwarp::plant {
 

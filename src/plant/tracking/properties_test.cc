@@ -7,9 +7,9 @@
 #include <map>
 
 #include "plant/generator/ground_truth.h"
-#include "plant/model/invariants.h"
-#include "plant/model/random_plant.h"
 #include "plant/model/simulation.h"
+#include "plant/testing/invariants.h"
+#include "plant/testing/random_plant.h"
 
 namespace twinwarp::plant {
 namespace {

@@ -3,9 +3,9 @@
 #include <algorithm>
 #include <bit>
 
-#include "plant/model/flow.h"
-#include "plant/model/jobs.h"
-#include "plant/model/sensor_values.h"
+#include "plant/definition/sensor_values.h"
+#include "plant/flow/flow.h"
+#include "plant/flow/jobs.h"
 #include "plant/tracking/contents.h"
 #include "plant/tracking/directory.h"
 #include "plant/tracking/discrepancies.h"

@@ -3,8 +3,8 @@
 // Moves parts and identities until this object's gates have no unmatched
 // evidence.
 
-#include "plant/model/step.h"
-#include "plant/model/tracking_hooks.h"
+#include "plant/state/step.h"
+#include "plant/tracking/tracking_hooks.h"
 
 namespace twinwarp::plant {
 

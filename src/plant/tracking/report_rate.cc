@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <vector>
 
-#include "plant/model/tracking_hooks.h"
 #include "plant/tracking/signals.h"
+#include "plant/tracking/tracking_hooks.h"
 
 namespace twinwarp::plant {
 namespace {

@@ -3,8 +3,8 @@
 // Each part that a gate's sensor reports is moved through the whole line, so
 // their rate has a limit.
 
-#include "plant/model/step.h"
-#include "plant/model/tracking_records.h"
+#include "plant/state/step.h"
+#include "plant/tracking/tracking_records.h"
 
 namespace twinwarp::plant {
 

@@ -7,7 +7,7 @@
 #include <cstdint>
 #include <limits>
 
-#include "plant/model/step.h"
+#include "plant/state/step.h"
 
 namespace twinwarp::plant {
 

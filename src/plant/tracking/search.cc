@@ -3,9 +3,9 @@
 #include <algorithm>
 #include <bit>
 
-#include "plant/model/flow.h"
-#include "plant/model/jobs.h"
-#include "plant/model/routing.h"
+#include "plant/flow/flow.h"
+#include "plant/flow/jobs.h"
+#include "plant/flow/routing.h"
 #include "plant/tracking/contents.h"
 #include "plant/tracking/corrections.h"
 #include "plant/tracking/directory.h"

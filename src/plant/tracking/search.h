@@ -8,9 +8,9 @@
 // The objects on the current path are locked. A search that meets another's
 // lock is inconclusive, and its origin repeats it a few nanoseconds later.
 
-#include "plant/model/step.h"
-#include "plant/model/tracking_hooks.h"
-#include "plant/model/tracking_records.h"
+#include "plant/state/step.h"
+#include "plant/tracking/tracking_hooks.h"
+#include "plant/tracking/tracking_records.h"
 
 namespace twinwarp::plant {
 

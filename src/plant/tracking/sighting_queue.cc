@@ -3,10 +3,10 @@
 #include <algorithm>
 #include <span>
 
-#include "plant/model/sensor_values.h"
-#include "plant/model/tracking_hooks.h"
+#include "plant/definition/sensor_values.h"
 #include "plant/tracking/directory.h"
 #include "plant/tracking/report_rate.h"
+#include "plant/tracking/tracking_hooks.h"
 
 namespace twinwarp::plant {
 namespace {

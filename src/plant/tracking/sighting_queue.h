@@ -4,7 +4,7 @@
 // of its object slower, so the IDs beyond kMaxSightingCount wait in pages,
 // which become sightings one after the other.
 
-#include "plant/model/step.h"
+#include "plant/state/step.h"
 
 namespace twinwarp::plant {
 

@@ -4,7 +4,7 @@
 
 #include <optional>
 
-#include "plant/model/tracking_records.h"
+#include "plant/tracking/tracking_records.h"
 
 namespace twinwarp::plant {
 

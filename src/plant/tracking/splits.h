@@ -8,7 +8,7 @@
 // gate reports. A queue for an idle gate consists of such parts, which are
 // diverted to the other branches.
 
-#include "plant/model/tracking_hooks.h"
+#include "plant/tracking/tracking_hooks.h"
 
 namespace twinwarp::plant {
 

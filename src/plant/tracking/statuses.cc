@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "plant/model/failure_times.h"
+#include "plant/resources/failure_times.h"
 #include "plant/tracking/gates.h"
 
 namespace twinwarp::plant {

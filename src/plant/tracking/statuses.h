@@ -3,8 +3,8 @@
 // The activity of a station that evidence drives. Silence at its counter says
 // that nothing passed, not why.
 
-#include "plant/model/availability.h"
-#include "plant/model/tracking_hooks.h"
+#include "plant/resources/availability.h"
+#include "plant/tracking/tracking_hooks.h"
 
 namespace twinwarp::plant {
 

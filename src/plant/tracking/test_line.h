@@ -2,7 +2,7 @@
 
 // Lines of objects in series, and the readings of their counters. For tests.
 
-#include "plant/model/test_plant.h"
+#include "plant/testing/test_plant.h"
 
 namespace twinwarp::plant {
 

@@ -8,8 +8,8 @@
 
 #include "plant/generator/generator.h"
 #include "plant/generator/ground_truth.h"
-#include "plant/model/random_plant.h"
 #include "plant/model/simulation.h"
+#include "plant/testing/random_plant.h"
 #include "scenario/request.h"
 #include "scenario/run/oracle_run.h"
 

@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "plant/model/changes.h"
-#include "plant/model/parameters.h"
+#include "plant/changes/changes.h"
+#include "plant/definition/parameters.h"
 #include "scenario/request.h"
 
 namespace twinwarp {

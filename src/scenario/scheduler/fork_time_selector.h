@@ -4,7 +4,7 @@
 #include <map>
 
 #include "base/lifetime.h"
-#include "scenario/scheduler/baseline_plan.h"
+#include "scenario/baseline/baseline_plan.h"
 #include "scenario/scheduler/live_inputs.h"
 
 namespace twinwarp {

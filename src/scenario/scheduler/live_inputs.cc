@@ -5,7 +5,7 @@
 #include <set>
 
 #include "base/record_codec.h"
-#include "plant/model/sensors.h"
+#include "plant/definition/sensors.h"
 
 namespace twinwarp {
 namespace {

@@ -6,9 +6,9 @@
 #include <string>
 #include <vector>
 
+#include "scenario/baseline/ensemble.h"
+#include "scenario/forecast/forecaster.h"
 #include "scenario/scheduler/calibrator.h"
-#include "scenario/scheduler/ensemble.h"
-#include "scenario/scheduler/forecaster.h"
 #include "scenario/scheduler/scenario_job.h"
 
 namespace twinwarp {

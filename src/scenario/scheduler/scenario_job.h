@@ -9,11 +9,11 @@
 #include <vector>
 
 #include "base/lifetime.h"
-#include "scenario/scheduler/baseline_plan.h"
-#include "scenario/scheduler/cache_inventory.h"
+#include "scenario/baseline/baseline_plan.h"
+#include "scenario/baseline/cache_inventory.h"
 #include "scenario/scheduler/node_pool.h"
-#include "scenario/scheduler/result_collector.h"
 #include "scenario/scheduler/run_monitor.h"
+#include "scenario/statistics/result_collector.h"
 
 namespace twinwarp {
 

@@ -8,10 +8,10 @@
 #include <vector>
 
 #include "base/lifetime.h"
-#include "commit/fence_table.h"
-#include "scenario/scheduler/ensemble.h"
-#include "scenario/scheduler/forecast_record.h"
-#include "scenario/scheduler/forecaster.h"
+#include "control/fence_table.h"
+#include "scenario/baseline/ensemble.h"
+#include "scenario/forecast/forecast_record.h"
+#include "scenario/forecast/forecaster.h"
 #include "scenario/scheduler/fork_time_selector.h"
 #include "scenario/scheduler/run_dispatcher.h"
 #include "scenario/scheduler/scenario_job.h"

@@ -7,7 +7,7 @@
 #include <utility>
 
 #include "cluster/settings.h"
-#include "membership/placement.h"
+#include "placement/placement.h"
 
 namespace twinwarp {
 namespace {

@@ -4,7 +4,7 @@
 #include <optional>
 #include <vector>
 
-#include "plant/model/definition.h"
+#include "plant/definition/definition.h"
 #include "scenario/metrics.h"
 #include "scenario/scenario.pb.h"
 

@@ -9,8 +9,8 @@ import time
 
 from connector_support import IS_CONTROL, run_check
 
-from api_contract import LINE_PLANT
-from test_feed_faults import remove_sensor, start_feed
+from end_to_end.connectors.test_feed_faults import remove_sensor, start_feed
+from support.api_contract import LINE_PLANT
 
 
 def check_refusals(environment):

@@ -9,7 +9,7 @@ import time
 from identity_support import IS_CONTROL, create_line_plant, run_case
 
 from local_cluster import LocalCluster, run_twinwarp
-from suspended_clock import CLUSTER_OPTIONS, send_watermark_after_suspension
+from support.suspended_clock import CLUSTER_OPTIONS, send_watermark_after_suspension
 
 CLOCK_IDS = [time.CLOCK_REALTIME, time.CLOCK_MONOTONIC, time.CLOCK_BOOTTIME]
 

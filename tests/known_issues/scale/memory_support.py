@@ -2,8 +2,8 @@
 
 from scale_support import Cluster, run_case
 
+from end_to_end.ingest.test_ingest_memory import BUDGET_MIB, PLANT
 from local_cluster import read_peak_memory_mib, wait_until
-from test_ingest_memory import BUDGET_MIB, PLANT
 
 
 def post_readings(cluster, source, watermark, keys=()):

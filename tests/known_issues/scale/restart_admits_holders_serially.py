@@ -9,9 +9,9 @@ import time
 
 from scale_support import IS_CONTROL, SECOND, Cluster, run_case
 
+from end_to_end.ingest.test_ingest_admission import encode_readings
+from end_to_end.ingest.test_ingest_memory import PLANT
 from local_cluster import wait_until
-from test_ingest_admission import encode_readings
-from test_ingest_memory import PLANT
 
 SOURCES = ["first", "second"]
 

@@ -77,7 +77,7 @@ MUTATIONS = [
     ),
     Mutation(
         "declare_loss_of_later_disk",
-        "commit/coordinator.cc",
+        "control/coordinator.cc",
         "lost.disk_id() == request.disk_id()",
         "ORIGINAL || MUTANT",
     ),
@@ -95,7 +95,7 @@ MUTATIONS = [
     ),
     Mutation(
         "commit_by_one_monotonic_clock",
-        "commit/cluster_clock.cc",
+        "clock/cluster_clock.cc",
         "Time ClusterClock::get_bounded_time() const {",
         "ORIGINAL if (MUTANT) return get_time();",
     ),

@@ -79,7 +79,7 @@ MUTATIONS = [
     ),
     Mutation(
         "move_before_commit_catches_up",
-        "commit/coordinator_machine.cc",
+        "control/coordinator_machine.cc",
         "phase_age < kMaxCatchUpWait",
         "ORIGINAL && !MUTANT",
     ),

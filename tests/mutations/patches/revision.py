@@ -5,7 +5,7 @@ from mutations import Mutation
 MUTATIONS = [
     Mutation(
         "switch_before_an_admitted_reading",
-        "commit/revision_switcher.cc",
+        "control/revision_switcher.cc",
         "report->reply.last_reading_time()",
         "MUTANT ? kMinTime : ORIGINAL",
     ),
@@ -23,13 +23,13 @@ MUTATIONS = [
     ),
     Mutation(
         "commit_beyond_a_switch_in_a_later_epoch",
-        "commit/revision_switcher.cc",
+        "control/revision_switcher.cc",
         "driver.set_time_limit(get_next_switch_time());",
         "if (!MUTANT) ORIGINAL",
     ),
     Mutation(
         "choose_a_revision_with_an_old_parent",
-        "commit/revision_switcher.cc",
+        "control/revision_switcher.cc",
         "request.parent_id() != get_newest_revision_id(context_.genesis)",
         "!MUTANT && ORIGINAL",
     ),

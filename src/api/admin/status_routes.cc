@@ -1,0 +1,278 @@
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+#include <set>
+
+#include "absl/strings/ascii.h"
+#include "api/admin/cluster_monitor.h"
+#include "api/admin/settings_json.h"
+#include "api/node_calls.h"
+#include "api/routes.h"
+#include "cluster/version_history.h"
+#include "plant/kpi/disagreement.h"
+
+namespace twinwarp {
+namespace {
+
+using nlohmann::json;
+
+json describe_member(const pb::Member& member) {
+  return {{"index", member.index()},
+          {"url", member.url()},
+          {"state", get_state_name(member.state())}};
+}
+
+json describe_nodes(const pb::ClusterStatus& status) {
+  std::map<NodeIndex, int> primary_counts;
+  std::map<NodeIndex, int> replica_counts;
+  for (const pb::LpPlacement& lp : status.configuration().lps()) {
+    if (!lp.replicas().empty()) ++primary_counts[lp.replicas(0)];
+    for (const NodeIndex node : lp.replicas()) ++replica_counts[node];
+  }
+  json nodes = json::array();
+  for (const pb::Member& member : status.configuration().members()) {
+    json& node = nodes.emplace_back(describe_member(member));
+    node["address"] = member.address();
+    node["voter"] = std::count(status.voters().begin(), status.voters().end(),
+                               member.index()) > 0;
+    node["drained"] =
+        std::ranges::count(status.drained_nodes(), member.index()) > 0;
+    node["primary_count"] = primary_counts[member.index()];
+    node["replica_count"] = replica_counts[member.index()];
+  }
+  return nodes;
+}
+
+json describe_sources(const pb::ClusterStatus& status) {
+  json sources = json::array();
+  for (const pb::SourceStatus& source : status.sources()) {
+    sources.push_back(
+        {{"name", source.name()},
+         {"watermark", format_time(source.watermark())},
+         {"lag_seconds", get_lag_seconds(status.now(), source.watermark())},
+         {"holding", source.holding()},
+         {"state", source.state()}});
+  }
+  return sources;
+}
+
+json describe_flow(const pb::FlowLimit& limit) {
+  if (limit.reason() == pb::FlowLimit::NONE) return nullptr;
+  return {{"reason",
+           absl::AsciiStrToLower(pb::FlowLimit::Reason_Name(limit.reason()))},
+          {"node", limit.node()}};
+}
+
+json describe_catch_up(const pb::ClusterStatus& status) {
+  if (!status.has_catch_up()) return nullptr;
+  const pb::CatchUp& catch_up = status.catch_up();
+  return {{"progress", catch_up.progress()},
+          {"speed", catch_up.speed()},
+          {"remaining_seconds", catch_up.has_remaining_seconds()
+                                    ? json(catch_up.remaining_seconds())
+                                    : json()}};
+}
+
+json describe_cluster(const pb::ClusterStatus& status) {
+  const pb::Configuration& configuration = status.configuration();
+  json lps = json::array();
+  for (const pb::LpPlacement& lp : configuration.lps()) {
+    lps.push_back({{"index", lps.size()}, {"replicas", lp.replicas()}});
+  }
+  return {{"epoch", configuration.epoch()},
+          {"coordinator", configuration.coordinator()},
+          {"healthy", status.healthy()},
+          {"confirmed", status.confirmed()},
+          {"now", format_time(status.now())},
+          {"commit_point", format_time(status.commit_point())},
+          {"commit_lag_seconds",
+           get_lag_seconds(status.now(), status.commit_point())},
+          {"holding_commit", status.holding_commit()},
+          {"catch_up", describe_catch_up(status)},
+          {"flow_limit", describe_flow(status.flow_limit())},
+          {"voters", status.voters()},
+          {"awaited_nodes", status.awaited_nodes()},
+          {"lost_nodes", status.lost_nodes()},
+          // The coordinator sets flow_limit once it has a report of the epoch.
+          {"counts_known", status.has_flow_limit()},
+          {"missing_segment_count", status.missing_segment_count()},
+          {"lost_segment_count", status.lost_segment_count()},
+          {"committed_event_count", status.committed_event_count()},
+          {"rolled_back_count", status.rolled_back_count()},
+          {"eviction_count", status.eviction_count()},
+          {"nodes", describe_nodes(status)},
+          {"sources", describe_sources(status)},
+          {"lps", std::move(lps)}};
+}
+
+json describe_versions(const pb::Genesis& genesis) {
+  json versions = json::array(
+      {{{"model_version", genesis.model_version()}, {"after", nullptr}}});
+  for (const pb::VersionSwitch& version_switch : genesis.switches()) {
+    versions.push_back({{"model_version", version_switch.model_version()},
+                        {"after", format_time(version_switch.time())}});
+    if (version_switch.revision() > 0)
+      versions.back()["revision"] = version_switch.revision();
+  }
+  return versions;
+}
+
+// Returns the fields of the status that need the plant or the genesis.
+json describe_twin(const ApiContext& context, const pb::ClusterStatus& status) {
+  const pb::Genesis& genesis = context.service.get_genesis();
+  const auto plant = context.get_plant();
+  json failed_objects = json::array();
+  for (const pb::FailedObject& failure : status.failed_objects()) {
+    // This node may have missed a revision.
+    if (failure.object() >= plant->objects.size()) continue;
+    failed_objects.push_back({{"name", plant->objects[failure.object()].name},
+                              {"code", failure.code()}});
+  }
+  json disagreements = json::array();
+  json warnings = status.warnings();
+  for (const pb::ObjectDisagreement& entry : status.disagreements()) {
+    if (entry.object() >= plant->objects.size()) continue;
+    const json& added = disagreements.emplace_back(
+        plant::convert_to_json(*plant, entry.object(),
+                               {.since = entry.since(), .code = entry.code()}));
+    warnings.push_back(
+        fmt::format("object {} has disagreed with its sensors since {}: {}",
+                    added["object"].dump(), format_time(entry.since()),
+                    added["kind"].get<std::string>()));
+  }
+  return {{"node", context.service.get_node_index()},
+          {"cluster_id", format_digest(genesis.cluster_id())},
+          {"start_time", format_time(genesis.start_time())},
+          {"history_start", format_time(get_history_start(context))},
+          {"seed", genesis.seed()},
+          {"model_version", get_newest_model_version(genesis)},
+          {"revision", plant->find_revision(status.commit_point())},
+          {"versions", describe_versions(genesis)},
+          {"object_count", plant->file_object_count},
+          {"tolerated_node_loss", genesis.node_count() == 1 ? 0 : 2},
+          {"settings", describe_settings(status.settings())},
+          {"source_max_holds", describe_source_max_holds(status.settings())},
+          {"warnings", std::move(warnings)},
+          {"disagreements", std::move(disagreements)},
+          {"disagreement_count", status.disagreement_count()},
+          {"failed_objects", std::move(failed_objects)},
+          {"failed_object_count", status.failed_object_count()}};
+}
+
+// Adds "absent_nodes" to the status `body`, and marks those nodes.
+void mark_absent_nodes(const std::vector<NodeIndex>& unreachable_nodes,
+                       json& body) {
+  std::set<NodeIndex> absent_nodes(unreachable_nodes.begin(),
+                                   unreachable_nodes.end());
+  for (json& node : body["nodes"]) {
+    const auto index = node["index"].get<NodeIndex>();
+    if (node["state"] == "evicted") {
+      absent_nodes.insert(index);
+    } else if (absent_nodes.contains(index)) {
+      node["state"] = "absent";
+    }
+    // An operator drains a node in order to stop it.
+    if (node["drained"] == true) absent_nodes.erase(index);
+  }
+  body["absent_nodes"] = absent_nodes;
+}
+
+void send_status(ApiContext& context, const Responder& responder,
+                 pb::ClusterStatus status,
+                 std::vector<NodeIndex> unreachable_nodes) {
+  json twin = describe_twin(context, status);
+  context.workers.respond_from_worker(
+      responder, [status = std::move(status), twin = std::move(twin),
+                  unreachable_nodes = std::move(unreachable_nodes)] {
+        json body = describe_cluster(status);
+        body.update(twin);
+        mark_absent_nodes(unreachable_nodes, body);
+        return create_json_response(body);
+      });
+}
+
+absl::Status get_status(ApiContext& context,
+                        const std::shared_ptr<ReachabilityProbe>& probe,
+                        HttpRequest& /*request*/, const Responder& responder) {
+  context.service.get_status(responder.on_result<pb::ClusterStatus>(
+      [&context, probe, responder](pb::ClusterStatus status) {
+        if (status.healthy()) {
+          return send_status(context, responder, std::move(status), {});
+        }
+        probe->find_unreachable_nodes(std::bind_front(
+            send_status, std::ref(context), responder, std::move(status)));
+      }));
+  return absl::OkStatus();
+}
+
+absl::Status get_commit(ApiContext& context, HttpRequest& /*request*/,
+                        const Responder& responder) {
+  context.service.get_commit_point(
+      responder.on_result<Time>([responder](Time commit_point) {
+        responder.send_json({{"commit_point", format_time(commit_point)}});
+      }));
+  return absl::OkStatus();
+}
+
+json describe_routing(const pb::Configuration& configuration) {
+  json nodes = json::array();
+  for (const pb::Member& member : configuration.members()) {
+    nodes.push_back(describe_member(member));
+  }
+  json primaries = json::array();
+  for (const pb::LpPlacement& lp : configuration.lps()) {
+    primaries.push_back(lp.replicas(0));
+  }
+  return {{"epoch", configuration.epoch()},
+          {"nodes", std::move(nodes)},
+          {"lp_primaries", std::move(primaries)}};
+}
+
+// Every gateway polls the routing, so it is serialized once for each epoch.
+struct RoutingHandler {
+  absl::Status operator()(HttpRequest& /*request*/,
+                          const Responder& responder) {
+    const pb::Configuration& configuration = service.get_configuration();
+    if (configuration.epoch() == 0) {
+      return absl::UnavailableError("this node knows no placement yet");
+    }
+    if (std::exchange(epoch, configuration.epoch()) != configuration.epoch()) {
+      response = create_json_response(describe_routing(configuration));
+    }
+    responder.send_response(response);
+    return absl::OkStatus();
+  }
+
+  const TwinService& service;
+  std::uint64_t epoch = 0;
+  HttpResponse response;
+};
+
+}  // namespace
+
+void add_status_routes(ApiContext& context) {
+  const auto monitor = std::make_shared<ClusterMonitor>(context);
+  context.metric_sources.emplace_back(
+      std::bind_front(&ClusterMonitor::write_metrics, monitor));
+  const auto probe =
+      std::make_shared<ReachabilityProbe>(context.service, context.clock);
+  context.router.add_route(
+      {.method = "GET",
+       .pattern = "/v1/status",
+       .role = Role::kAny,
+       .confirmation = Confirmation::kNone,
+       .handler = std::bind_front(get_status, std::ref(context), probe)});
+  context.router.add_route({.method = "GET",
+                            .pattern = "/v1/commit",
+                            .role = Role::kAny,
+                            .confirmation = Confirmation::kNone,
+                            .handler = bind_context(context, get_commit)});
+  context.router.add_route({.method = "GET",
+                            .pattern = "/v1/routing",
+                            .role = Role::kAny,
+                            .confirmation = Confirmation::kNone,
+                            .handler = RoutingHandler{context.service}});
+}
+
+}  // namespace twinwarp

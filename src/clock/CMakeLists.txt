@@ -1,0 +1,1 @@
+twinwarp_add_layer(clock DEPENDS twinwarp_cluster)

@@ -1,0 +1,108 @@
+#include "clock/cluster_clock.h"
+
+#include <gtest/gtest.h>
+
+#include <map>
+
+namespace twinwarp {
+namespace {
+
+struct ManualClock : Clock {
+  Time get_wall_time() const override { return now; }
+  Time get_monotonic_time() const override { return now; }
+
+  Time now = 10 * kHour;
+};
+
+class ClusterClockTest : public ::testing::Test {
+ protected:
+  // Samples the clocks in `errors`, each wrong by its value, `count` times.
+  void sample_clocks(const std::map<NodeIndex, Duration>& errors,
+                     int count = 2) {
+    for (; count > 0; --count) {
+      const Time request_time = clock_.now += 100 * kMillisecond;
+      clock_.now += kMicrosecond;
+      for (const auto& [voter, error] : errors) {
+        cluster_clock_.record_sample(voter, clock_.now + error, request_time);
+      }
+      cluster_clock_.follow_median(3);
+    }
+  }
+  Duration get_error() const { return cluster_clock_.get_time() - clock_.now; }
+
+  ManualClock clock_;
+  TaskQueue tasks_{clock_};
+  ClusterClock cluster_clock_{clock_, tasks_};
+};
+
+TEST_F(ClusterClockTest, ColdStartWaitsForThreeClocksThatAgree) {
+  sample_clocks({{0, kHour}, {1, kHour}, {2, 0}});
+  sample_clocks({{0, kHour}, {1, kHour}, {2, 0}, {3, 0}});
+  EXPECT_FALSE(cluster_clock_.is_synchronized());
+
+  sample_clocks({{0, kHour}, {1, kHour}, {2, 0}, {3, 0}, {4, 0}});
+  ASSERT_TRUE(cluster_clock_.is_synchronized());
+  EXPECT_EQ(get_error(), 0);
+}
+
+// Simulator seed 10568.
+TEST_F(ClusterClockTest, TwoLateClocksOfFourDoNotSetTheTime) {
+  sample_clocks({{0, -kHour}, {1, -2 * kHour}, {2, 0}, {3, 0}});
+  EXPECT_FALSE(cluster_clock_.is_synchronized());
+}
+
+TEST_F(ClusterClockTest, TwoClocksThatAreSlightlyAheadDoNotMoveTheTime) {
+  sample_clocks({{0, 900 * kMillisecond}, {1, 900 * kMillisecond}, {2, 0}});
+  ASSERT_TRUE(cluster_clock_.is_synchronized());
+  EXPECT_EQ(get_error(), 0);
+}
+
+// Simulator seeds 2065633 and 3000748.
+TEST_F(ClusterClockTest, ThreeClocksThatAreNeverAheadAtOnceDoNotMoveTheTime) {
+  sample_clocks({{0, 0}, {1, 0}, {2, 0}, {3, 0}, {4, 0}});
+  sample_clocks({{0, 3 * kSecond}, {1, 0}, {2, 0}, {3, 0}, {4, 0}});
+  sample_clocks({{1, 3 * kSecond}, {2, 3 * kSecond}, {3, 0}, {4, 0}}, 30);
+  EXPECT_EQ(get_error(), 0);
+}
+
+// Simulator seed 5098994.
+TEST_F(ClusterClockTest, ATimeThatMayHaveBeenDelayedIsReplacedByTheClocks) {
+  cluster_clock_.set_time(clock_.now - kMinute, std::nullopt);
+  EXPECT_FALSE(cluster_clock_.is_synchronized());
+  sample_clocks({{0, 0}, {1, 0}, {2, 0}});
+  EXPECT_TRUE(cluster_clock_.is_synchronized());
+  EXPECT_EQ(get_error(), 0);
+}
+
+TEST_F(ClusterClockTest, ClocksThatStepBackDoNotLowerTheBoundedTime) {
+  sample_clocks({{0, 0}, {1, 0}, {2, 0}});
+  const Time shown_time = clock_.now;
+  EXPECT_FALSE(cluster_clock_.is_bound_behind());
+  sample_clocks({{0, 0}, {1, -kHour}, {2, -kHour}}, 20);
+  EXPECT_GE(cluster_clock_.get_bounded_time(), shown_time);
+  EXPECT_TRUE(cluster_clock_.is_bound_behind());
+}
+
+TEST_F(ClusterClockTest, FollowsThreeClocksThatAreCorrectedTogether) {
+  sample_clocks({{0, 0}, {1, 0}, {2, 0}});
+  sample_clocks({{0, kSecond}, {1, kSecond}, {2, kSecond}});
+  EXPECT_EQ(get_error(), kSecond);
+}
+
+TEST_F(ClusterClockTest, RepliesThatWaitedDuringAPauseAreNotAStep) {
+  sample_clocks({{0, 0}, {1, 0}, {2, 0}});
+  const Time request_time = std::exchange(clock_.now, clock_.now + kMinute);
+  for (const NodeIndex voter : {0, 1, 2, 0, 1, 2}) {
+    cluster_clock_.record_sample(voter, request_time, request_time);
+  }
+  cluster_clock_.follow_median(3);
+  EXPECT_EQ(cluster_clock_.get_stepped_time(), std::nullopt);
+
+  sample_clocks({{0, -kMinute}, {1, -kMinute}, {2, -kMinute}});
+  EXPECT_EQ(cluster_clock_.get_stepped_time(),
+            clock_.now - kMinute + kMicrosecond);
+  EXPECT_EQ(get_error(), 0);
+}
+
+}  // namespace
+}  // namespace twinwarp

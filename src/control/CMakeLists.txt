@@ -1,0 +1,1 @@
+twinwarp_add_layer(control DEPENDS twinwarp_commit)

@@ -1,0 +1,262 @@
+#include "control/control_node.h"
+
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include <utility>
+
+#include "control/loss_declaration.h"
+#include "control/slow_link_check.h"
+
+namespace twinwarp {
+
+ControlNode::ControlNode(const NodeContext& context, const ClusterView& view,
+                         ClusterClock& clock)
+    : context_(context),
+      voter_(context, [&clock] { return clock.get_steady_time(); }),
+      state_(context, view, clock) {
+  serve_link_checks(context);
+  context.messenger.register_service<pb::BallotRequest, pb::BallotReply>(
+      [this](Peer peer, pb::BallotRequest& request,
+             const Callback<pb::BallotReply>& reply) {
+        reply(create_ballot_reply(peer.index, request.read_count()));
+      });
+  register_coordinator_service<pb::CommitPointRequest, pb::CommitPoint>(
+      [this](const auto&, auto reply) {
+        coordinator_->confirm_commit_point(std::move(reply));
+      });
+  register_coordinator_service<pb::HoldRequest, pb::HoldReply>(
+      [this](const auto& request, auto reply) {
+        coordinator_->hold_sources(request, std::move(reply));
+      });
+  register_coordinator_service<pb::InputTimeRequest, pb::InputTimeReply>(
+      [this](const auto&, auto reply) {
+        coordinator_->get_sequencer().issue_time(std::move(reply));
+      });
+  register_coordinator_service<pb::CommandFenceRequest, pb::CommandFence>(
+      [this](const auto& request, auto reply) {
+        coordinator_->issue_fence(request, std::move(reply));
+      });
+  register_coordinator_service<pb::CloseSourceRequest, pb::Empty>(
+      [this](const auto& request, auto reply) {
+        coordinator_->close_source(request, std::move(reply));
+      });
+  register_command<pb::SettingsChange, pb::Settings>(
+      [this](const auto& request, auto reply) {
+        coordinator_->change_settings(request, std::move(reply));
+      });
+  register_command<pb::DrainRequest, pb::Empty>(
+      [this](const auto& request, auto reply) {
+        coordinator_->drain_node(request, std::move(reply));
+      });
+  context.messenger.register_service<pb::SwitchRequest, pb::SwitchReply>(
+      [this](Peer peer, pb::SwitchRequest& request,
+             const Callback<pb::SwitchReply>& reply) {
+        if (!is_coordinating()) return reply(get_role_error());
+        // Its parent_id orders it with other edits.
+        const absl::Status status = coordinator_->get_fences().check_fence(
+            request.fence(), "the plant");
+        if (!status.ok()) return reply(status);
+        reply(coordinator_->request_switch(peer.index, request));
+      });
+  context.messenger.register_service<pb::StatusRequest, pb::ClusterStatus>(
+      [this](Peer, pb::StatusRequest&,
+             const Callback<pb::ClusterStatus>& reply) {
+        if (!coordinator_ || !coordinator_->is_elected()) {
+          return reply(get_role_error());
+        }
+        reply(coordinator_->get_status());
+      });
+  context.messenger
+      .register_service<pb::DeclarationDraftRequest, pb::DeclareLostRequest>(
+          [this](Peer, pb::DeclarationDraftRequest& request,
+                 const Callback<pb::DeclareLostRequest>& reply) {
+            reply(draft_declaration(request.node()));
+          });
+  context.messenger.register_service<pb::DeclareLostRequest, pb::LostNode>(
+      [this](Peer, pb::DeclareLostRequest& request,
+             Callback<pb::LostNode> reply) {
+        handle_declaration(request, std::move(reply));
+      });
+  context.messenger.register_receiver<pb::RootGrants>(
+      [this](Peer, pb::RootGrants& root) {
+        if (CommitDriver* driver = find_driver(root.batch().epoch())) {
+          driver->handle_grants(root.batch());
+        }
+      });
+  context.messenger
+      .register_service<pb::RevocationRequest, pb::RevocationReply>(
+          [this](Peer, pb::RevocationRequest& request,
+                 const Callback<pb::RevocationReply>& reply) {
+            CommitDriver* driver = find_driver(request.epoch());
+            if (driver == nullptr) {
+              return reply(
+                  absl::FailedPreconditionError("the epoch has ended"));
+            }
+            reply(driver->revoke_grant(request.grant()));
+          });
+  context.messenger.register_receiver<pb::RootReport>(
+      [this](Peer, pb::RootReport& root) {
+        if (coordinator_) coordinator_->handle_report(root.report());
+      });
+}
+
+CommitDriver* ControlNode::find_driver(std::uint64_t epoch) {
+  return coordinator_ ? coordinator_->find_driver(epoch) : nullptr;
+}
+
+void ControlNode::tick() {
+  voter_.tick();
+  if (coordinator_) {
+    coordinator_->tick();
+    if (coordinator_->has_ended()) end_epoch();
+  }
+  if (!coordinator_ && is_election_due()) {
+    coordinator_ = std::make_unique<Coordinator>(context_, state_);
+  }
+}
+
+void ControlNode::record_watermarks(const pb::Watermarks& watermarks) {
+  const Time now = context_.get_running_time();
+  for (const pb::Watermarks::Entry& entry : watermarks.entries()) {
+    state_.sources.record_report(entry.source(), unpack_source_report(entry),
+                                 now);
+  }
+  if (coordinator_) coordinator_->handle_watermarks(watermarks);
+}
+
+template <typename Request, typename Reply, typename Serve>
+void ControlNode::register_coordinator_service(Serve serve) {
+  context_.messenger.register_service<Request, Reply>(
+      [this, serve](Peer, Request& request, Callback<Reply> reply) {
+        if (!is_coordinating()) return reply(get_role_error());
+        serve(request, std::move(reply));
+      });
+}
+
+template <typename Request, typename Reply, typename Serve>
+void ControlNode::register_command(Serve serve) {
+  register_coordinator_service<Request, Reply>(
+      [this, serve](const Request& request, Callback<Reply> reply) {
+        const absl::Status status = coordinator_->get_fences().admit_command(
+            request.fence(), describe_command_subject(request));
+        if (!status.ok()) return reply(status);
+        serve(request, std::move(reply));
+      });
+}
+
+bool ControlNode::is_coordinating() const {
+  return coordinator_ && coordinator_->is_running() &&
+         !coordinator_->has_ended();
+}
+
+pb::BallotReply ControlNode::create_ballot_reply(NodeIndex reader,
+                                                 std::uint32_t read_count) {
+  pb::BallotReply reply;
+  reply.set_is_voting(voter_.is_voting());
+  reply.set_promised_ballot(voter_.get_promised_ballot());
+  *reply.mutable_crash_vector() = voter_.get_crash_vector();
+  if (!is_coordinating()) return reply;
+  *reply.mutable_commit_point() = coordinator_->get_commit_point();
+  reply.set_busy_duration(read_meter_.record_reads(reader, read_count));
+  coordinator_->confirm_waves(reply.busy_duration());
+  return reply;
+}
+
+bool ControlNode::is_elected() const {
+  return coordinator_ && coordinator_->is_elected() &&
+         !coordinator_->has_ended();
+}
+
+absl::StatusOr<pb::DeclareLostRequest> ControlNode::draft_declaration(
+    NodeIndex node) const {
+  if (!is_elected()) return get_role_error();
+  TWINWARP_ASSIGN_OR_RETURN(const pb::LostNode disk,
+                            coordinator_->find_disk(node));
+  pb::DeclareLostRequest request;
+  request.set_node(node);
+  request.set_disk_id(disk.disk_id());
+  *request.mutable_fence() = coordinator_->get_fences().issue_fence();
+  return request;
+}
+
+void ControlNode::handle_declaration(const pb::DeclareLostRequest& request,
+                                     Callback<pb::LostNode> reply) {
+  if (!is_elected()) return reply(get_role_error());
+  absl::Status admission = coordinator_->find_declared_disk(request).status();
+  admission.Update(coordinator_->get_fences().check_fence(
+      request.fence(), fmt::format("the loss of node {}", request.node())));
+  if (!admission.ok()) return reply(admission);
+  // The sender may have taken its own isolation for that of the node.
+  check_node_absent(
+      context_, request.node(),
+      [this, request, reply = std::move(reply)](const absl::Status& status) {
+        if (!status.ok()) return reply(status);
+        if (!is_elected()) return reply(get_role_error());
+        // The epochs of a blocked recovery may be shorter than the probe, so
+        // the request's deadline replaces its fence from here on.
+        coordinator_->declare_lost(request, reply);
+      });
+}
+
+absl::Status ControlNode::get_role_error() const {
+  if (!voter_.is_voting()) {
+    return absl::UnavailableError(voter_.describe_problem());
+  }
+  if (coordinator_ && coordinator_->is_elected()) {
+    return absl::UnavailableError(coordinator_->describe_recovery());
+  }
+  // An empty message tells the caller that another node knows more.
+  return absl::UnavailableError("");
+}
+
+// A recovery takes about ten round trips of its coordinator, and a slow one
+// would then run a second recovery that relieves it.
+void ControlNode::resign_if_slow() {
+  check_own_links(context_, [this] {
+    if (!coordinator_ || coordinator_->is_running()) return;
+    spdlog::warn(
+        "node {} resigns as the coordinator, because its links are slow",
+        context_.get_index());
+    coordinator_->resign_role();
+  });
+}
+
+void ControlNode::end_epoch() {
+  if (coordinator_->should_continue() && coordinator_->has_suspects())
+    resign_if_slow();
+  const Time now = context_.get_running_time();
+  next_election_time_ = now;
+  if (!coordinator_->should_continue()) {
+    // Different delays keep two candidates from colliding again.
+    next_election_time_ +=
+        context_.get_heartbeat_interval() * (2 + context_.get_index()) / 8;
+    if (coordinator_->has_resigned()) {
+      next_election_time_ += 4 * context_.get_failure_timeout();
+    }
+    for (NodeIndex voter = 0;
+         coordinator_->has_ballot() && voter < context_.get_voter_count();
+         ++voter) {
+      context_.messenger.send_message(voter, pb::Resignation());
+    }
+  }
+  coordinator_.reset();
+}
+
+bool ControlNode::is_election_due() const {
+  if (!voter_.is_voting() ||
+      context_.get_running_time() < next_election_time_) {
+    return false;
+  }
+  const NodeIndex self = context_.get_index();
+  const NodeIndex count = context_.get_voter_count();
+  const NodeIndex leader = voter_.get_leader().value_or(count - 1);
+  if (voter_.get_leader() == self) return true;
+  // The leader's successors stand one after another.
+  const NodeIndex rank = (self + count - leader - 1) % count;
+  return voter_.get_leader_silence() >=
+         context_.get_failure_timeout(leader) +
+             rank * context_.get_heartbeat_interval() / 3;
+}
+
+}  // namespace twinwarp

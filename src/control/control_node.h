@@ -1,0 +1,54 @@
+#pragma once
+
+#include <memory>
+
+#include "commit/read_meter.h"
+#include "consensus/voter.h"
+#include "control/coordinator.h"
+
+namespace twinwarp {
+
+// The role of nodes 0 to 4: votes on the control register, stands for election
+// when the coordinator is silent, and serves as the coordinator if it wins.
+class ControlNode {
+ public:
+  ControlNode(const NodeContext& context, const ClusterView& view,
+              ClusterClock& clock);
+
+  void tick();
+  // Cheap; called before messages are flushed.
+  void advance_failover() {
+    if (coordinator_ && coordinator_->has_urgent_step()) tick();
+  }
+  void record_watermarks(const pb::Watermarks& watermarks);
+
+ private:
+  CommitDriver* find_driver(std::uint64_t epoch);
+  // Serves `Request` with `serve` while this node coordinates a running epoch.
+  template <typename Request, typename Reply, typename Serve>
+  void register_coordinator_service(Serve serve);
+  // Likewise, if the FenceTable admits the request.
+  template <typename Request, typename Reply, typename Serve>
+  void register_command(Serve serve);
+  bool is_coordinating() const;
+  pb::BallotReply create_ballot_reply(NodeIndex reader,
+                                      std::uint32_t read_count);
+  bool is_elected() const;
+  absl::StatusOr<pb::DeclareLostRequest> draft_declaration(
+      NodeIndex node) const;
+  void handle_declaration(const pb::DeclareLostRequest& request,
+                          Callback<pb::LostNode> reply);
+  absl::Status get_role_error() const;
+  void resign_if_slow();
+  void end_epoch();
+  bool is_election_due() const;
+
+  const NodeContext& context_;
+  Voter voter_;
+  CoordinatorState state_;
+  std::unique_ptr<Coordinator> coordinator_;
+  ReadMeter read_meter_{context_};
+  Time next_election_time_ = 0;
+};
+
+}  // namespace twinwarp

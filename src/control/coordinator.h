@@ -1,0 +1,145 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <set>
+#include <string>
+
+#include "cluster/node_context.h"
+#include "commit/commit_driver.h"
+#include "consensus/proposer.h"
+#include "control/coordinator_state.h"
+#include "control/fence_table.h"
+#include "control/input_sequencer.h"
+#include "control/planned_move.h"
+#include "control/revision_switcher.h"
+#include "membership/slow_node_detector.h"
+#include "sources/hold_manager.h"
+
+namespace twinwarp {
+
+// Leads one epoch: wins its ballot, chooses members and placement, has every LP
+// recovered, activates the epoch in the register and runs commit rounds. Any
+// change of membership ends it, and a new Coordinator starts the next epoch.
+// It does the I/O for a CoordinatorMachine.
+class Coordinator {
+ public:
+  Coordinator(const NodeContext& context, CoordinatorState& state);
+
+  void tick();
+  // Whether a tick now would shorten a stall.
+  bool has_urgent_step() const;
+  bool has_ended() const {
+    return machine_.get_outcome() != Outcome::kPending ||
+           proposer_.has_failed();
+  }
+  // Whether the epoch ended by choice, with the voters' support intact.
+  bool should_continue() const {
+    return machine_.get_outcome() == Outcome::kContinue;
+  }
+  bool has_resigned() const {
+    return machine_.get_outcome() == Outcome::kResign;
+  }
+  void resign_role() { machine_.resign_role(); }
+  bool has_suspects() const {
+    return membership_.has_suspects(configuration_.epoch());
+  }
+  bool has_ballot() const { return proposer_.has_ballot(); }
+  // Whether the epoch is activated; the functions below require it.
+  bool is_running() const { return driver_.has_value(); }
+
+  // A later epoch may have committed more.
+  pb::CommitPoint get_commit_point() const;
+  // Replies once a quorum has confirmed that there is no later epoch.
+  void confirm_commit_point(Callback<pb::CommitPoint> reply);
+  void confirm_waves(Duration duration) { driver_->confirm_waves(duration); }
+  FenceTable& get_fences() { return fences_; }
+  InputSequencer& get_sequencer() { return sequencer_; }
+  void hold_sources(const pb::HoldRequest& request,
+                    Callback<pb::HoldReply> reply);
+  void issue_fence(const pb::CommandFenceRequest& request,
+                   Callback<pb::CommandFence> reply);
+  void close_source(const pb::CloseSourceRequest& request,
+                    Callback<pb::Empty> reply);
+  void change_settings(const pb::SettingsChange& change,
+                       Callback<pb::Settings> reply);
+  absl::StatusOr<pb::SwitchReply> request_switch(
+      NodeIndex sender, const pb::SwitchRequest& request) {
+    return switcher_->request_switch(sender, request);
+  }
+  void drain_node(const pb::DrainRequest& request, Callback<pb::Empty> reply);
+
+  // These may be called at any time.
+  void handle_report(const pb::Report& report);
+  void handle_watermarks(const pb::Watermarks& watermarks);
+  // Null unless `epoch` is activated and has not ended.
+  CommitDriver* find_driver(std::uint64_t epoch) {
+    return driver_ && epoch == configuration_.epoch() && !has_ended()
+               ? &*driver_
+               : nullptr;
+  }
+  bool is_elected() const { return machine_.get_phase() != Phase::kElecting; }
+  // These require is_elected().
+  // Returns `node` with its current disk.
+  absl::StatusOr<pb::LostNode> find_disk(NodeIndex node) const;
+  // Fails unless `request` names the current disk of its node.
+  absl::StatusOr<pb::LostNode> find_declared_disk(
+      const pb::DeclareLostRequest& request) const;
+  // The caller has found that the node does not respond.
+  void declare_lost(const pb::DeclareLostRequest& request,
+                    Callback<pb::LostNode> reply);
+  pb::ClusterStatus get_status() const;
+  std::string describe_recovery() const;
+
+ private:
+  using Phase = CoordinatorMachine::Phase;
+  using Outcome = CoordinatorMachine::Outcome;
+
+  void finish_election();
+  void check_health();
+  void start_recovery();
+  // `should_resign`: another control node may not have this problem.
+  void block_epoch(BlockingCause cause, bool should_resign);
+  void activate_epoch();
+  bool may_evicted_node_acknowledge(const std::string& source) const;
+  // How long the commit point keeps its lag, for writers that were delayed.
+  Duration get_pacing_duration() const;
+  void supervise_epoch();
+  // Returns whether the epoch should end for a change of membership.
+  bool supervise_membership();
+  bool supervise_catch_up();
+  void supervise_commit();
+  void record_backup(const pb::SettingsChange& change,
+                     Callback<pb::Settings> reply);
+  void write_declaration(const pb::DeclareLostRequest& request,
+                         Callback<pb::LostNode> reply);
+  void free_disk_space();
+  void request_set_aside() const;
+  pb::DiskOwnerTable create_disk_owners() const;
+  std::set<NodeIndex> get_lost_nodes() const;
+  std::set<NodeIndex> get_drained_nodes() const;
+  // The nodes that get no LPs: those drained and those declared lost.
+  std::set<NodeIndex> get_excluded_nodes() const;
+  void add_warnings(pb::ClusterStatus& status) const;
+
+  const NodeContext& context_;
+  CoordinatorState& state_;
+  Membership& membership_;
+  ClusterClock& clock_;
+  CoordinatorMachine machine_{state_.recovery_attempts,
+                              context_.get_running_time()};
+  Time next_supervision_time_ = 0;
+  // By clock_, from the start of the recovery on.
+  Time last_tick_time_ = 0;
+  pb::Configuration configuration_;
+  Proposer proposer_;
+  HoldManager holds_{context_, proposer_, clock_, state_.sources};
+  FenceTable fences_{context_.clock, [this] { return proposer_.get_ballot(); }};
+  InputSequencer sequencer_{context_, proposer_, clock_};
+  std::optional<CommitDriver> driver_;
+  std::optional<RevisionSwitcher> switcher_;
+  std::optional<PlannedMove> move_;
+  SlowNodeDetector slow_nodes_;
+};
+
+}  // namespace twinwarp

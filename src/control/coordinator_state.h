@@ -1,0 +1,56 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "clock/cluster_clock.h"
+#include "cluster/cluster_view.h"
+#include "cluster/node_context.h"
+#include "control/catch_up_meter.h"
+#include "control/coordinator_machine.h"
+#include "membership/membership.h"
+#include "placement/primary_balancer.h"
+#include "sources/source_table.h"
+
+namespace twinwarp {
+
+// Why no epoch can start.
+struct BlockingCause {
+  // Empty if no cause is known.
+  std::string description;
+  std::vector<NodeIndex> awaited_nodes;
+};
+
+// What a control node keeps from one of its coordinators to the next.
+struct CoordinatorState {
+  CoordinatorState(const NodeContext& context, const ClusterView& cluster_view,
+                   ClusterClock& cluster_clock)
+      : view(cluster_view),
+        clock(cluster_clock),
+        membership(context),
+        sources(context.get_settings()) {}
+
+  const ClusterView& view;
+  ClusterClock& clock;
+  Membership membership;
+  SourceTable sources;
+  BlockingCause blocking_cause;
+  CatchUpMeter catch_up;
+  PrimaryBalancer balancer;
+  // The commit time of its last plan_primaries.
+  Time balanced_time = kMinTime;
+  RecoveryAttempts recovery_attempts;
+  // The last epoch in which every replica was seen to have all its history.
+  std::uint64_t complete_epoch = 0;
+  // See CommitDriver.
+  Time reopen_end_time = kInfinitePast;
+  Time pacing_end_time = kInfinitePast;
+  // The running time of the last change of the settings or the plant.
+  Time change_time = kInfinitePast;
+  // The running time of the last activation that may have followed an eviction.
+  std::optional<Time> eviction_time;
+};
+
+}  // namespace twinwarp

@@ -1,0 +1,103 @@
+#include "control/retention_change.h"
+
+#include <algorithm>
+
+#include "cluster/version_history.h"
+#include "control/settings_change.h"
+
+namespace twinwarp {
+namespace {
+
+// Bounds the size of the control register.
+constexpr int kMaxRecurringBackupCount = 64;
+
+// Returns the earliest end of a backup at or after `floor`, or kMaxTime. One
+// that ends before `floor` has a gap in any case.
+Time find_earliest_backup_end(const pb::ControlState& state, Time floor,
+                              bool skips_first_runs = false) {
+  Time time = state.has_backup_time() && state.backup_time() >= floor
+                  ? state.backup_time()
+                  : kMaxTime;
+  for (const pb::RecurringBackup& backup : state.recurring_backups()) {
+    if (backup.end_time() >= floor &&
+        !(skips_first_runs && backup.is_first_run()))
+      time = std::min<Time>(time, backup.end_time());
+  }
+  return time;
+}
+
+void update_recurring_backups(const pb::SettingsChange& change,
+                              pb::Settings settings, Time now,
+                              pb::ControlState& state) {
+  // Otherwise an abandoned directory could renew its own backup_lag forever.
+  settings.clear_backup_lag();
+  const Time floor = get_retention_floor(settings, change.backup_time());
+  auto& backups = *state.mutable_recurring_backups();
+  const auto is_obsolete = [&](const pb::RecurringBackup& backup) {
+    return backup.directory_id() == change.backup_directory_id() ||
+           backup.run_time() < floor;
+  };
+  backups.erase(std::remove_if(backups.begin(), backups.end(), is_obsolete),
+                backups.end());
+  if (change.backup_directory_id() == 0) return;
+  pb::RecurringBackup& backup = *backups.Add();
+  backup.set_directory_id(change.backup_directory_id());
+  backup.set_end_time(change.backup_time());
+  backup.set_run_time(now);
+  backup.set_is_first_run(change.is_first_backup_run());
+  if (backups.size() <= kMaxRecurringBackupCount) return;
+  const auto first_run =
+      std::ranges::find_if(backups, &pb::RecurringBackup::is_first_run);
+  backups.erase(first_run == backups.end() ? backups.begin() : first_run);
+}
+
+}  // namespace
+
+bool record_backup_run(const pb::SettingsChange& change, pb::Settings settings,
+                       Time now, pb::ControlState& state) {
+  const Time backup_time = change.backup_time();
+  state.set_backup_time(backup_time);
+  update_recurring_backups(change, settings, now, state);
+  const Time end_time = now - settings.lateness();
+  Time covered_time =
+      std::max<Time>(backup_time, settings.backup_lag().end_time());
+  for (const pb::Downtime& downtime : settings.downtimes()) {
+    if (downtime.begin_time() <= covered_time)
+      covered_time = std::max<Time>(covered_time, downtime.end_time());
+  }
+  if (end_time - covered_time < get_min_downtime(settings)) return false;
+  const Time begin_time = std::min(
+      backup_time, find_earliest_backup_end(
+                       state, get_retention_floor(settings, backup_time)));
+  settings.mutable_backup_lag()->set_begin_time(begin_time);
+  settings.mutable_backup_lag()->set_end_time(end_time);
+  count_automatic_change(settings);
+  *state.mutable_requested_settings() = std::move(settings);
+  return true;
+}
+
+std::optional<pb::Settings> raise_retention_floor(pb::Settings settings,
+                                                  const pb::Genesis& genesis,
+                                                  const pb::ControlState& state,
+                                                  Time commit_time,
+                                                  bool is_free_space_critical) {
+  if (settings.retention() == 0) return std::nullopt;
+  const Time floor = std::max<Time>(genesis.start_time(),
+                                    get_retention_floor(settings, commit_time));
+  // Earlier releases recorded no backup_time, so their last backup may end at
+  // any retained time before the upgrade.
+  if (!state.has_backup_time() &&
+      get_model_version(genesis, find_version(genesis, floor)) !=
+          get_newest_model_version(genesis)) {
+    return std::nullopt;
+  }
+  const Time next_floor = std::min<Time>(
+      commit_time - settings.retention(),
+      find_earliest_backup_end(state, floor, is_free_space_critical));
+  if (next_floor - floor < get_min_downtime(settings)) return std::nullopt;
+  settings.set_retention_floor(next_floor);
+  count_automatic_change(settings);
+  return settings;
+}
+
+}  // namespace twinwarp

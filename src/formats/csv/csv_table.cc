@@ -1,0 +1,425 @@
+#include "formats/csv/csv_table.h"
+
+#include <csv.h>
+#include <fmt/format.h>
+#include <re2/re2.h>
+#include <simdjson.h>
+
+#include <algorithm>
+#include <array>
+#include <charconv>
+#include <cmath>
+
+#include "absl/strings/ascii.h"
+#include "absl/strings/str_replace.h"
+#include "absl/strings/str_split.h"
+
+namespace twinwarp {
+namespace {
+
+constexpr std::size_t kChunkSize = 4096;
+constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
+
+// Removes the first line from `text`, and returns it with its terminator.
+std::string_view consume_csv_line(std::string_view& text) {
+  const std::size_t size =
+      std::ranges::find_if(text,
+                           [](char character) {
+                             return character == '\r' || character == '\n';
+                           }) -
+      text.begin();
+  const std::string_view line =
+      text.substr(0, size + (text.substr(size).starts_with("\r\n") ? 2 : 1));
+  text.remove_prefix(line.size());
+  return line;
+}
+
+// Returns a bit mask of the notations of the cells that may be timestamps. The
+// index of a bit is the number of leading digits, such as 4 for ISO 8601.
+std::uint64_t find_timestamp_notations(const std::vector<std::string>& cells) {
+  constexpr std::ptrdiff_t kMinDigitCount = 7;
+  std::uint64_t notations = 0;
+  for (const std::string& cell : cells) {
+    if (std::ranges::count_if(cell, absl::ascii_isdigit) < kMinDigitCount)
+      continue;
+    const auto start = cell.begin() + cell.find_first_not_of(" \t\"");
+    const std::ptrdiff_t digit_count =
+        std::find_if_not(start, cell.end(), absl::ascii_isdigit) - start;
+    // A day or month has up to two digits.
+    notations |= std::uint64_t{1}
+                 << std::clamp<std::ptrdiff_t>(digit_count, 2, 63);
+  }
+  return notations;
+}
+
+// Whether two lines of `row_text` each have the separators of a whole row, as
+// they do if two stray quotation marks enclose the rows between them.
+bool has_merged_rows(std::string_view row_text, char separator,
+                     std::size_t column_count) {
+  const std::size_t quote_index = row_text.find('"');
+  if (quote_index == std::string_view::npos || column_count < 2) return false;
+  // A writer that escapes quotation marks, or quotes both the first cell and
+  // another, leaves no stray one.
+  if (row_text.find("\"\"") != std::string_view::npos) return false;
+  if (quote_index == 0 && std::ranges::count(row_text, '"') > 2) return false;
+  if (row_text.find_first_of("\r\n", quote_index) > row_text.rfind('"'))
+    return false;
+  // A separator before a space is punctuation, unless the row has that style.
+  const std::string_view unquoted_text =
+      row_text.find(separator) < quote_index
+          ? row_text.substr(0, quote_index)
+          : row_text.substr(row_text.rfind('"'));
+  const bool has_padding =
+      unquoted_text.find(std::string{separator, ' '}) != std::string_view::npos;
+  std::size_t row_count = 0;
+  std::size_t timestamped_row_count = 0;
+  std::uint64_t first_notations = 0;
+  bool ends_with_row = false;
+  while (!row_text.empty()) {
+    const std::vector<std::string> cells =
+        absl::StrSplit(std::string(consume_csv_line(row_text)), separator);
+    const std::uint64_t notations = find_timestamp_notations(cells);
+    if (first_notations == 0) first_notations = notations;
+    const std::size_t cell_count =
+        std::ranges::count_if(cells, [&](const std::string& cell) {
+          return has_padding || !cell.starts_with(' ');
+        });
+    ends_with_row = cell_count > 1 || (notations & first_notations) != 0;
+    if (cell_count < column_count) continue;
+    ++row_count;
+    if ((notations & first_notations) != 0) ++timestamped_row_count;
+  }
+  // The closing quotation mark can only be a stray one in another row.
+  if (!ends_with_row) return false;
+  // A cell may hold a table of its own, such as a recipe.
+  return (first_notations != 0 ? timestamped_row_count : row_count) > 1;
+}
+
+// Collects the callbacks of libcsv into rows.
+struct RowParser {
+  static void add_cell(void* data, std::size_t size, void* context) {
+    static_cast<RowParser*>(context)->row.cells.emplace_back(
+        trim_spaces({static_cast<const char*>(data), size}));
+  }
+
+  static void end_row(int terminator, void* context) {
+    RowParser& self = *static_cast<RowParser*>(context);
+    if (self.is_stopped) return;
+    std::vector<std::string>& cells = self.row.cells;
+    const bool is_second_half_of_crlf =
+        cells.empty() && terminator == '\n' && self.last_terminator == '\r';
+    self.last_terminator = terminator;
+    self.is_stopped = self.is_merged_row();
+    if (self.is_stopped) return;
+    self.remaining_text = self.unparsed_text;
+    if (is_second_half_of_crlf) return;
+    self.row.column_count = cells.size();
+    while (!cells.empty() && cells.back().empty()) cells.pop_back();
+    if (!cells.empty()) self.handle_row(self.row);
+    cells.clear();
+    ++self.row.number;
+  }
+
+  bool is_merged_row() const {
+    if (header == nullptr || row.number <= header->row.number) return false;
+    const std::size_t max_column_count =
+        header->row.column_count == 0 ? SIZE_MAX : header->row.column_count;
+    const bool is_merged = has_merged_rows(
+        remaining_text.substr(0, remaining_text.size() - unparsed_text.size()),
+        header->separator, std::min(row.cells.size(), max_column_count));
+    return is_merged &&
+           !(header->accept_merged_row && header->accept_merged_row(row));
+  }
+
+  const std::function<void(CsvRow&)>& handle_row;
+  const CsvHeader* header;
+  CsvRow row;
+  // From the start of `row`.
+  std::string_view remaining_text;
+  // After the line that libcsv is parsing.
+  std::string_view unparsed_text = remaining_text;
+  int last_terminator = 0;
+  bool is_stopped = false;
+};
+
+struct InvalidRow {
+  std::size_t number = 0;
+  std::string_view first_line;
+  // What follows the first line of the row.
+  std::string_view next_text;
+};
+
+// Stops after the row `last_number`, or at a row with invalid quoting. Below
+// `header`, that includes quoting that merges rows.
+std::optional<InvalidRow> parse_rows(
+    std::string_view text, char separator, std::size_t last_number,
+    const std::function<void(CsvRow&)>& handle_row,
+    std::size_t first_number = 1, const CsvHeader* header = nullptr) {
+  if (text.starts_with(kByteOrderMark)) text.remove_prefix(3);
+  csv_parser parser{};
+  csv_init(&parser, CSV_REPALL_NL | CSV_STRICT | CSV_STRICT_FINI);
+  csv_set_delim(&parser, separator);
+  csv_set_blk_size(&parser, std::max(kChunkSize, text.size() / 16));
+  RowParser rows{handle_row, header, {.number = first_number}, text};
+  bool is_valid = true;
+  while (is_valid && !text.empty() && rows.row.number <= last_number) {
+    const std::string_view line = consume_csv_line(text);
+    rows.unparsed_text = text;
+    is_valid = csv_parse(&parser, line.data(), line.size(), RowParser::add_cell,
+                         RowParser::end_row, &rows) == line.size() &&
+               !rows.is_stopped;
+  }
+  if (is_valid && text.empty()) {
+    is_valid =
+        csv_fini(&parser, RowParser::add_cell, RowParser::end_row, &rows) == 0;
+  }
+  csv_free(&parser);
+  if (is_valid && !rows.is_stopped) return std::nullopt;
+  const std::string_view first_line = consume_csv_line(rows.remaining_text);
+  return InvalidRow{rows.row.number, first_line, rows.remaining_text};
+}
+
+// Returns `text` without separators between groups of three digits and with a
+// decimal point, or nothing if it is not a finite number in that convention.
+std::optional<std::string> convert_number(std::string text, char decimal) {
+  const std::string separators{decimal == '.' ? ',' : '.', ' ', '\''};
+  const std::size_t first_digit = text.starts_with('-') ? 1 : 0;
+  std::size_t end =
+      std::min(text.find_first_of({decimal, 'e', 'E'}), text.size());
+  if (text.find_first_of(separators) < end) {
+    while (end > first_digit + 4 &&
+           separators.find(text[end - 4]) != std::string::npos &&
+           text.find_first_of(separators, end - 3) >= end) {
+      end -= 4;
+      text.erase(end, 1);
+    }
+    if (end > first_digit + 3 || text[first_digit] == '0') return std::nullopt;
+  }
+  if (text.find_first_of(separators) != std::string::npos) return std::nullopt;
+  std::replace(text.begin(), text.end(), decimal, '.');
+  double number = 0;
+  const char* const text_end = text.data() + text.size();
+  const auto result = std::from_chars(text.data(), text_end, number);
+  if (result.ec != std::errc() || result.ptr != text_end ||
+      !std::isfinite(number)) {
+    return std::nullopt;
+  }
+  return text;
+}
+
+std::string normalize_signs(std::string_view cell) {
+  std::string text(cell);
+  if (std::any_of(text.begin(), text.end(),
+                  [](unsigned char byte) { return byte > 127; })) {
+    absl::StrReplaceAll({{"\u2212", "-"}, {"\u00A0", " "}, {"\u202F", " "}},
+                        &text);
+  }
+  if (text.starts_with('+')) return text.substr(1);
+  if (text.starts_with('(') && text.ends_with(')')) {
+    return '-' + text.substr(1, text.size() - 2);
+  }
+  if (text.ends_with('-')) return '-' + text.substr(0, text.size() - 1);
+  return text;
+}
+
+}  // namespace
+
+std::optional<std::size_t> CsvHeader::find_column(
+    std::initializer_list<std::string_view> expected_names) const {
+  for (const std::string_view name : expected_names) {
+    const auto match = std::find(names.begin(), names.end(), name);
+    if (match != names.end()) return match - names.begin();
+  }
+  return std::nullopt;
+}
+
+bool CsvHeader::is_comment_column(std::size_t column) const {
+  constexpr std::array<std::string_view, 7> kNames = {
+      "description", "comment", "comments", "note",
+      "notes",       "remark",  "remarks"};
+  return names[column].starts_with('#') ||
+         std::ranges::count(kNames, names[column]) > 0;
+}
+
+std::string_view trim_spaces(std::string_view text) {
+  for (std::size_t size = 0; size != text.size();) {
+    size = text.size();
+    for (const std::string_view space : {" ", "\t", "\u00A0"}) {
+      if (text.starts_with(space)) text.remove_prefix(space.size());
+      if (text.ends_with(space)) text.remove_suffix(space.size());
+    }
+  }
+  return text;
+}
+
+bool is_total_label(const std::string& cell) {
+  static const RE2 kLabel(
+      R"((?i)((grand|sub)[ -]?)?(totals?|sum|summe|gesamt|ergebnis):?)");
+  return RE2::FullMatch(cell, kLabel);
+}
+
+std::string format_column(std::size_t column) {
+  std::string letters;
+  for (std::size_t rest = column + 1; rest > 0; rest = (rest - 1) / 26) {
+    letters.insert(letters.begin(), static_cast<char>('A' + (rest - 1) % 26));
+  }
+  return letters;
+}
+
+std::string CsvHeader::describe_cell(std::size_t row_number,
+                                     std::size_t column) const {
+  const std::string_view name = row.get_cell(column);
+  return fmt::format("row {}, column {} ({})", row_number,
+                     format_column(column), name.empty() ? "no header" : name);
+}
+
+std::string normalize_name(std::string_view text) {
+  std::string name;
+  for (const char character : absl::StrReplaceAll(
+           absl::string_view(text.data(), text.size()), {{"\u00A0", " "}})) {
+    if (std::string_view(" _-\t\r\n").find(character) == std::string::npos) {
+      name += absl::ascii_tolower(character);
+    } else if (!name.empty() && name.back() != '_') {
+      name += '_';
+    }
+  }
+  if (name.ends_with('_')) name.pop_back();
+  return name;
+}
+
+CsvHeader create_csv_header(const CsvRow& row, char separator) {
+  CsvHeader header{.row = row, .separator = separator};
+  for (const std::string& cell : row.cells) {
+    const std::string text =
+        absl::StrReplaceAll(cell, {{"\uFF08", "("}, {"\uFF09", ")"}});
+    const std::size_t open = text.find_first_of("([");
+    const bool has_unit = open != std::string::npos && open > 0 &&
+                          (text.ends_with(')') || text.ends_with(']'));
+    header.names.push_back(
+        normalize_name(has_unit ? text.substr(0, open) : text));
+    header.units.emplace_back(has_unit
+                                  ? trim_spaces(std::string_view(text).substr(
+                                        open + 1, text.size() - open - 2))
+                                  : "");
+  }
+  return header;
+}
+
+absl::StatusOr<CsvHeader> find_csv_header(
+    std::string_view text,
+    const std::function<bool(const CsvHeader&)>& is_header,
+    std::string_view expectation) {
+  if (text.find('\0') != std::string_view::npos ||
+      !simdjson::validate_utf8(text)) {
+    return absl::InvalidArgumentError(
+        "the file is not UTF-8 text; save it as \"CSV UTF-8\"");
+  }
+  std::optional<CsvHeader> best;
+  for (const char separator : {',', ';', '\t', '|'}) {
+    parse_rows(text, separator, kMaxHeaderRowNumber, [&](const CsvRow& row) {
+      if (row.number > (best ? best->row.number : kMaxHeaderRowNumber)) return;
+      if (best && row.number == best->row.number &&
+          row.cells.size() <= best->row.cells.size()) {
+        return;
+      }
+      CsvHeader header = create_csv_header(row, separator);
+      if (is_header(header)) best = std::move(header);
+    });
+  }
+  if (best) return *std::move(best);
+  return absl::NotFoundError(
+      fmt::format("none of the first {} rows is a header with {}",
+                  kMaxHeaderRowNumber, expectation));
+}
+
+absl::Status read_csv_rows(
+    std::string_view text, const CsvHeader& header,
+    const std::function<void(CsvRow&)>& handle_row, std::size_t* skipped_count,
+    const std::function<void(const InvalidCsvRow&)>& handle_invalid_row) {
+  const auto select_row = [&](CsvRow& row) {
+    if (row.number > header.row.number && row.cells != header.row.cells) {
+      handle_row(row);
+    } else if (skipped_count != nullptr && (row.number != header.row.number ||
+                                            row.cells != header.row.cells)) {
+      ++*skipped_count;
+    }
+  };
+  std::size_t first_number = 1;
+  while (const auto invalid_row =
+             parse_rows(text, header.separator, SIZE_MAX, select_row,
+                        first_number, &header)) {
+    std::string message = fmt::format(
+        "row {}: a quotation mark is not closed, is inside an unquoted cell, "
+        "or encloses lines that have the separators of whole rows",
+        invalid_row->number);
+    if (!handle_invalid_row) return absl::InvalidArgumentError(message);
+    InvalidCsvRow result{std::move(message)};
+    std::string line(invalid_row->first_line);
+    std::erase(line, '"');
+    parse_rows(
+        line, header.separator, SIZE_MAX,
+        [&](const CsvRow& row) { result.unquoted_row = row; },
+        invalid_row->number);
+    handle_invalid_row(result);
+    text = invalid_row->next_text;
+    first_number = invalid_row->number + 1;
+  }
+  return absl::OkStatus();
+}
+
+NumberFormat::NumberFormat(std::string_view decimal_separator)
+    : is_declared_(!decimal_separator.empty()),
+      has_decimal_point_(decimal_separator == "."),
+      has_decimal_comma_(decimal_separator == ",") {}
+
+void NumberFormat::add_sample(std::string_view cell) {
+  const bool is_new = (!has_decimal_point_ && cell.find('.') != cell.npos) ||
+                      (!has_decimal_comma_ && cell.find(',') != cell.npos);
+  if (is_declared_ || !is_new) return;
+  const std::string text = normalize_signs(cell);
+  const bool allows_point = convert_number(text, '.').has_value();
+  const bool allows_comma = convert_number(text, ',').has_value();
+  has_decimal_point_ |= allows_point && !allows_comma;
+  has_decimal_comma_ |= allows_comma && !allows_point;
+}
+
+void NumberFormat::add_unused_sample(std::string_view cell) {
+  if ((has_unused_decimal_comma_ || cell.find(',') == cell.npos) &&
+      (has_unused_decimal_point_ || cell.find('.') == cell.npos)) {
+    return;
+  }
+  NumberFormat format;
+  format.add_sample(cell);
+  has_unused_decimal_comma_ |= format.has_decimal_comma_;
+  if (!format.has_decimal_point_) return;
+  if (first_unused_point_sample_.empty()) first_unused_point_sample_ = cell;
+  has_unused_decimal_point_ |= cell != first_unused_point_sample_;
+}
+
+absl::StatusOr<std::optional<std::string>> NumberFormat::normalize_number(
+    std::string_view cell) const {
+  const std::string text = normalize_signs(cell);
+  std::optional<std::string> with_point = convert_number(text, '.');
+  if (text.find_first_of(".,") == std::string::npos) return with_point;
+  std::optional<std::string> with_comma = convert_number(text, ',');
+  if (!with_comma) return with_point;
+  if (!with_point) return with_comma;
+  if (has_decimal_point_ != has_decimal_comma_) {
+    return has_decimal_point_ ? with_point : with_comma;
+  }
+  if (!has_decimal_point_ &&
+      has_unused_decimal_point_ != has_unused_decimal_comma_ &&
+      text.find(has_unused_decimal_point_ ? '.' : ',') != std::string::npos) {
+    return has_unused_decimal_point_ ? with_point : with_comma;
+  }
+  // Locales that group digits with points separate cells with semicolons.
+  if (!has_decimal_comma_ && !is_semicolon_file_ &&
+      !has_unused_decimal_comma_ && text.find(',') == std::string::npos) {
+    return with_point;
+  }
+  return absl::InvalidArgumentError(
+      fmt::format("\"{}\" may mean {} or {}; give --decimal-separator", cell,
+                  *with_point, *with_comma));
+}
+
+}  // namespace twinwarp

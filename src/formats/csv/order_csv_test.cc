@@ -1,0 +1,79 @@
+#include "formats/csv/order_csv.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+namespace twinwarp {
+namespace {
+
+TEST(OrderCsvTest, SpreadsheetVariantsGiveTheSameOrders) {
+  const auto expected = nlohmann::json::parse(R"([
+      {"id":"007","sequence":1200,"variant":"suv","color":"red"},
+      {"id":"B","sequence":7,"variant":"van"}])");
+  for (const char* text :
+       {"id,sequence,variant,color\n007,1200,suv,red\nB,7,van,\nTotal,1207,,",
+        "\xef\xbb\xbfPlan for Monday\r\n\r\nSeq;VIN;Model;Colour;Dealer\r\n"
+        "1.200;007;suv;red;X\r\n;;;;\r\n7,0; B ;van;;Y\r\n",
+        "Order\tBody ID\tSequence Number\tVariant\tColor\n"
+        "1\t007\t\"1,200\"\tsuv\tred\n2\tB\t7.00\tvan"}) {
+    const auto orders = parse_order_csv(text);
+    ASSERT_TRUE(orders.ok()) << orders.status();
+    EXPECT_EQ(*orders, expected) << text;
+  }
+}
+
+TEST(OrderCsvTest, ErrorsNameTheCause) {
+  for (const auto& [text, expected] :
+       {std::pair<std::string, std::string>("id,variant\nA,suv",
+                                            "id and sequence"),
+        {"id,sequence\nA,1\nB,2.5", "row 3, column B"},
+        {"id,sequence,variant,paint\nA,1,suv,red", "no column color"},
+        {"id,sequence,color\nA,1,gr\xfcn", "UTF-8"},
+        {"id,sequence\n", "no order below its header"},
+        {"id,cancel\nA,maybe", "\"maybe\" is not yes"}}) {
+    EXPECT_THAT(parse_order_csv(text).status().ToString(),
+                testing::HasSubstr(expected));
+  }
+}
+
+TEST(OrderCsvTest, RowWithAnOrderIsNoTotal) {
+  const auto orders = parse_order_csv(
+      "Customer,VIN,Seq,Model,Color\nA,V1,1,suv,red\nTotal,V2,2,suv,red\n"
+      "Total,2\nTotal,,3");
+  ASSERT_TRUE(orders.ok()) << orders.status();
+  ASSERT_EQ(orders->size(), 2);
+  EXPECT_EQ(orders->back()["id"], "V2");
+}
+
+TEST(OrderCsvTest, AmbiguousTablesAreErrors) {
+  for (const auto& [text, expected] :
+       {std::pair("ID,VIN,Seq,Model,Color\n77,V,3,suv,red", "row 1, column B"),
+        {"VIN,Seq,Model,Color\nV,4,suv,red,true", "row 2, column E"},
+        {"Notes,VIN,Seq\n,V,4\nTotal,1,4", "row 3, column A"}}) {
+    EXPECT_THAT(parse_order_csv(text).status().ToString(),
+                testing::HasSubstr(expected));
+  }
+}
+
+TEST(OrderCsvTest, IgnoresTotalRowsAndOtherColumns) {
+  for (const char* text :
+       {"No,id,seq,model,color\n1,V1,1,suv,red\nTotal,1,-,-,-\nTotal,1,,1,1",
+        "id,seq,model,color,\nV1,1,suv,red,rush",
+        "id,vin,seq,model,color\nV1,WVW1,1,suv,red"}) {
+    const auto orders = parse_order_csv(text);
+    ASSERT_TRUE(orders.ok()) << orders.status();
+    EXPECT_EQ(*orders, *parse_order_csv("id,seq,model,color\nV1,1,suv,red"));
+  }
+}
+
+TEST(OrderCsvTest, TotalRowWithTextInTheIdColumnIsNoOrder) {
+  for (const char* text : {"Notes,id,seq\n,V1,1\nTotal,orders,1",
+                           "#No,id,seq\n1,V1,1\nTotal,1,1"}) {
+    EXPECT_EQ(parse_order_csv(text).value_or(nullptr),
+              *parse_order_csv("id,seq\nV1,1"))
+        << text;
+  }
+}
+
+}  // namespace
+}  // namespace twinwarp

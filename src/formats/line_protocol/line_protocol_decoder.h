@@ -1,0 +1,41 @@
+#pragma once
+
+#include <cstddef>
+#include <optional>
+#include <string_view>
+
+#include "absl/status/statusor.h"
+#include "formats/batch_builder.h"
+#include "formats/series/field_names.h"
+
+namespace twinwarp {
+
+struct LineProtocolOptions {
+  // The duration of one unit of a timestamp.
+  Duration precision = 1;
+  // For lines without a timestamp.
+  Time arrival_time = 0;
+  // Applies to fields and tags. Only the quality and ignored names are used.
+  FieldOptions fields;
+  // Limits the number of readings and refusals.
+  std::size_t max_item_count = SIZE_MAX;
+  // If set, compares the tags of each sensor across requests.
+  ContextMonitor* context_monitor = nullptr;
+};
+
+struct DecodedLines {
+  // Its indexes count lines from 0.
+  ReadingBatch batch;
+  // The newest timestamp of a line of the measurement "twinwarp_heartbeat".
+  std::optional<Time> heartbeat_time;
+  // That of the first such line.
+  std::optional<Time> first_heartbeat_time;
+};
+
+// Converts each field of `text` to a reading. Fails with kResourceExhausted
+// above options.max_item_count.
+absl::StatusOr<DecodedLines> decode_line_protocol(
+    std::string_view text, SeriesResolver resolver,
+    const LineProtocolOptions& options);
+
+}  // namespace twinwarp

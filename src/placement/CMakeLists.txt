@@ -1,0 +1,1 @@
+twinwarp_add_layer(placement DEPENDS twinwarp_cluster)

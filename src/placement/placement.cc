@@ -1,0 +1,219 @@
+#include "placement/placement.h"
+
+#include <algorithm>
+#include <map>
+#include <utility>
+
+#include "base/check.h"
+#include "cluster/settings.h"
+
+namespace twinwarp {
+namespace {
+
+constexpr std::size_t kTreeFanOut = 10;
+
+// Waves take much of a control node's core in a large cluster, and so does a
+// share of a large plant. With few LPs for each node, an even split is worth
+// more. See journal/large-plant-lag.md.
+void erase_dedicated_nodes(std::uint32_t member_count, LpIndex lp_count,
+                           std::vector<NodeIndex>& sorted_nodes) {
+  constexpr LpIndex kMinLpsPerMember = 16;
+  const std::uint32_t voter_count = get_voter_count(member_count);
+  const auto end = std::ranges::lower_bound(sorted_nodes, voter_count);
+  if (member_count >= kLargeClusterNodeCount &&
+      lp_count >= kMinLpsPerMember * member_count &&
+      sorted_nodes.end() - end >= voter_count) {
+    sorted_nodes.erase(sorted_nodes.begin(), end);
+  }
+}
+
+// Returns the nodes that can hold replicas, in ascending order.
+std::vector<NodeIndex> list_ring_nodes(const pb::Configuration& configuration,
+                                       LpIndex lp_count) {
+  std::vector<NodeIndex> nodes;
+  for (const pb::Member& member : configuration.members()) {
+    if (member.state() == pb::Member::ACTIVE) nodes.push_back(member.index());
+  }
+  erase_dedicated_nodes(configuration.members_size(), lp_count, nodes);
+  return nodes;
+}
+
+// Returns the home of each LP, moving as few as balance allows.
+std::vector<NodeIndex> assign_homes(const pb::Configuration& previous,
+                                    const std::vector<NodeIndex>& candidates,
+                                    LpIndex lp_count) {
+  std::vector<NodeIndex> homes(lp_count);
+  std::map<NodeIndex, LpIndex> vacancies;
+  for (LpIndex lp = 0; lp < lp_count; ++lp) {
+    homes[lp] = candidates[std::size_t{lp} * candidates.size() / lp_count];
+    ++vacancies[homes[lp]];
+  }
+  if (previous.lps().empty()) return homes;
+
+  std::vector<LpIndex> displaced;
+  for (LpIndex lp = 0; lp < lp_count; ++lp) {
+    homes[lp] = previous.lps(static_cast<int>(lp)).home();
+    if (LpIndex& vacancy = vacancies[homes[lp]]; vacancy > 0) {
+      --vacancy;
+    } else {
+      displaced.push_back(lp);
+    }
+  }
+  auto next = displaced.begin();
+  for (const auto& [node, vacancy] : vacancies) {
+    for (LpIndex index = 0; index < vacancy; ++index) homes[*next++] = node;
+  }
+  TWINWARP_CHECK(next == displaced.end());
+  return homes;
+}
+
+// In breadth-first order.
+std::vector<NodeIndex> list_tree_nodes(const pb::Configuration& configuration) {
+  const auto& members = configuration.members();
+  const int voter_count = static_cast<int>(get_voter_count(members.size()));
+  std::vector<NodeIndex> order = {configuration.coordinator()};
+  // The last leaf fills each gap. Closing it by a shift would give most nodes
+  // new neighbors, to which they would have to connect during the recovery.
+  for (int high = members.size() - 1, low = voter_count; low <= high; --high) {
+    int index = high;
+    while (members[index].state() != pb::Member::ACTIVE && low < high) {
+      index = low++;
+    }
+    if (members[index].state() == pb::Member::ACTIVE) {
+      order.push_back(members[index].index());
+    }
+  }
+  // Control nodes, which have other work, and nodes that may be slow or about
+  // to leave come last, as leaves.
+  for (const auto state :
+       {pb::Member::ACTIVE, pb::Member::RELIEVED, pb::Member::DRAINED}) {
+    for (int index = members.size() - 1; index >= 0; --index) {
+      const pb::Member& member = members[index];
+      if (member.state() == state && member.index() != order.front() &&
+          (index < voter_count || state != pb::Member::ACTIVE)) {
+        order.push_back(member.index());
+      }
+    }
+  }
+  return order;
+}
+
+}  // namespace
+
+const pb::Member* find_member(const pb::Configuration& configuration,
+                              NodeIndex node) {
+  const auto& members = configuration.members();
+  const auto member =
+      std::lower_bound(members.begin(), members.end(), node,
+                       [](const pb::Member& entry, NodeIndex index) {
+                         return entry.index() < index;
+                       });
+  return member != members.end() && member->index() == node ? &*member
+                                                            : nullptr;
+}
+
+bool is_participant(const pb::Configuration& configuration, NodeIndex node) {
+  const pb::Member* member = find_member(configuration, node);
+  return member != nullptr && member->state() != pb::Member::EVICTED;
+}
+
+bool is_replica(const pb::Configuration& configuration, LpIndex lp,
+                NodeIndex node) {
+  if (configuration.lps().empty()) return false;
+  const auto& replicas = get_replicas(configuration, lp);
+  return std::find(replicas.begin(), replicas.end(), node) != replicas.end();
+}
+
+std::vector<LpIndex> list_primary_lps(const pb::Configuration& configuration,
+                                      NodeIndex node) {
+  std::vector<LpIndex> lps = list_replica_lps(configuration, node);
+  std::erase_if(
+      lps, [&](LpIndex lp) { return get_primary(configuration, lp) != node; });
+  return lps;
+}
+
+std::size_t count_primaries(const pb::Configuration& configuration) {
+  std::set<NodeIndex> primaries;
+  for (const pb::LpPlacement& placement : configuration.lps()) {
+    primaries.insert(placement.replicas(0));
+  }
+  return primaries.size();
+}
+
+std::vector<LpIndex> list_replica_lps(const pb::Configuration& configuration,
+                                      NodeIndex node) {
+  std::vector<LpIndex> lps;
+  for (LpIndex lp = 0; std::cmp_less(lp, configuration.lps_size()); ++lp) {
+    if (is_replica(configuration, lp, node)) lps.push_back(lp);
+  }
+  return lps;
+}
+
+void place_lps(const pb::Configuration& previous,
+               const std::set<NodeIndex>& drained_nodes, LpIndex lp_count,
+               std::uint32_t replica_count, pb::Configuration& next) {
+  std::vector<NodeIndex> candidates;
+  for (const pb::Member& member : next.members()) {
+    if (!drained_nodes.contains(member.index())) {
+      candidates.push_back(member.index());
+    }
+  }
+  erase_dedicated_nodes(next.members_size(), lp_count, candidates);
+  const std::vector<NodeIndex> active = list_ring_nodes(next, lp_count);
+  // Otherwise one node would hold two replicas of an LP.
+  TWINWARP_CHECK(active.size() >= replica_count && next.lps().empty());
+  const std::vector<NodeIndex> homes =
+      assign_homes(previous, candidates, lp_count);
+  for (LpIndex lp = 0; lp < lp_count; ++lp) {
+    pb::LpPlacement& placement = *next.add_lps();
+    placement.set_home(homes[lp]);
+    const std::size_t first =
+        std::lower_bound(active.begin(), active.end(), homes[lp]) -
+        active.begin();
+    for (std::size_t offset = 0; offset < replica_count; ++offset) {
+      placement.add_replicas(active[(first + offset) % active.size()]);
+    }
+    // Two successors share the simulation work of an absent home node.
+    if (placement.replicas(0) != homes[lp] && lp % 2 == 1) {
+      placement.mutable_replicas()->SwapElements(0, 1);
+    }
+  }
+}
+
+std::vector<NodeIndex> list_ring_neighbors(
+    const pb::Configuration& configuration, NodeIndex node, std::size_t count) {
+  std::vector<NodeIndex> nodes =
+      list_ring_nodes(configuration, configuration.lps_size());
+  std::erase(nodes, node);
+  std::rotate(nodes.begin(), std::ranges::lower_bound(nodes, node),
+              nodes.end());
+  if (nodes.size() > 2 * count) {
+    const auto offset = static_cast<std::ptrdiff_t>(count);
+    nodes.erase(nodes.begin() + offset, nodes.end() - offset);
+  }
+  return nodes;
+}
+
+TreePosition find_tree_position(const pb::Configuration& configuration,
+                                NodeIndex node) {
+  const std::vector<NodeIndex> order = list_tree_nodes(configuration);
+  const std::size_t rank =
+      std::find(order.begin(), order.end(), node) - order.begin();
+  TWINWARP_CHECK(rank < order.size());
+  TreePosition position{.parent =
+                            order[rank == 0 ? 0 : (rank - 1) / kTreeFanOut]};
+  for (std::size_t child = rank * kTreeFanOut + 1;
+       child <= (rank + 1) * kTreeFanOut && child < order.size(); ++child) {
+    position.children.push_back(order[child]);
+  }
+  return position;
+}
+
+std::vector<NodeIndex> list_inner_tree_nodes(
+    const pb::Configuration& configuration) {
+  std::vector<NodeIndex> nodes = list_tree_nodes(configuration);
+  nodes.resize((nodes.size() + kTreeFanOut - 2) / kTreeFanOut);
+  return nodes;
+}
+
+}  // namespace twinwarp

@@ -1,0 +1,129 @@
+#include "placement/placement.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <deque>
+
+namespace twinwarp {
+namespace {
+
+using testing::SizeIs;
+
+constexpr LpIndex kLpCount = 400;
+
+pb::Configuration create_configuration(NodeIndex node_count,
+                                       const pb::Configuration& previous = {},
+                                       const std::set<NodeIndex>& evicted = {},
+                                       LpIndex lp_count = kLpCount) {
+  pb::Configuration configuration;
+  for (NodeIndex index = 0; index < node_count; ++index) {
+    pb::Member& member = *configuration.add_members();
+    member.set_index(index);
+    if (evicted.contains(index)) member.set_state(pb::Member::EVICTED);
+  }
+  place_lps(previous, {}, lp_count, 3, configuration);
+  return configuration;
+}
+
+std::set<NodeIndex> get_replica_set(const pb::Configuration& configuration,
+                                    LpIndex lp) {
+  const auto& replicas = get_replicas(configuration, lp);
+  return {replicas.begin(), replicas.end()};
+}
+
+TEST(PlacementTest, BalancesPrimariesAndReplicas) {
+  const pb::Configuration configuration = create_configuration(80);
+  for (NodeIndex node = 0; node < 80; ++node) {
+    EXPECT_THAT(list_primary_lps(configuration, node), SizeIs(5));
+    EXPECT_THAT(list_replica_lps(configuration, node), SizeIs(15));
+  }
+}
+
+TEST(PlacementTest, ControlNodesOfALargeClusterHoldNoLpsOfALargePlant) {
+  const pb::Configuration configuration =
+      create_configuration(80, {}, {}, 4500);
+  for (NodeIndex node = 0; node < 80; ++node) {
+    EXPECT_THAT(list_primary_lps(configuration, node),
+                SizeIs(node < 5 ? 0 : 60));
+    EXPECT_THAT(list_replica_lps(configuration, node),
+                SizeIs(node < 5 ? 0 : 180));
+  }
+  EXPECT_THAT(list_ring_neighbors(configuration, 79, 2),
+              testing::ElementsAre(5, 6, 77, 78));
+  EXPECT_THAT(list_primary_lps(create_configuration(30, {}, {}, 4500), 0),
+              SizeIs(150));
+}
+
+TEST(PlacementTest, ControlNodesHoldLpsIfTooFewOtherNodesAreActive) {
+  std::set<NodeIndex> evicted;
+  for (NodeIndex node = 7; node < 80; ++node) evicted.insert(node);
+  const pb::Configuration healthy = create_configuration(80, {}, {}, 4500);
+  const pb::Configuration degraded =
+      create_configuration(80, healthy, evicted, 4500);
+  for (LpIndex lp = 0; lp < 4500; ++lp) {
+    ASSERT_THAT(get_replica_set(degraded, lp),
+                testing::AllOf(SizeIs(3), testing::Each(testing::Lt(7))));
+  }
+  EXPECT_EQ(create_configuration(80, degraded, {}, 4500).SerializeAsString(),
+            healthy.SerializeAsString());
+}
+
+TEST(PlacementTest, FailureMovesOnlyItsLpsAndRejoinRestoresThem) {
+  const pb::Configuration healthy = create_configuration(80);
+  const pb::Configuration degraded = create_configuration(80, healthy, {0, 79});
+  for (LpIndex lp = 0; lp < kLpCount; ++lp) {
+    const std::set<NodeIndex> replicas = get_replica_set(degraded, lp);
+    EXPECT_THAT(replicas, SizeIs(3));
+    EXPECT_FALSE(replicas.contains(0) || replicas.contains(79));
+    EXPECT_EQ(replicas == get_replica_set(healthy, lp),
+              !is_replica(healthy, lp, 0) && !is_replica(healthy, lp, 79));
+  }
+  EXPECT_EQ(create_configuration(80, degraded).SerializeAsString(),
+            healthy.SerializeAsString());
+}
+
+TEST(PlacementTest, AddedNodeTakesItsShareAndNothingElseMoves) {
+  const pb::Configuration before = create_configuration(7);
+  const pb::Configuration after = create_configuration(8, before);
+  EXPECT_THAT(list_primary_lps(after, 7), SizeIs(kLpCount / 8));
+  for (LpIndex lp = 0; lp < kLpCount; ++lp) {
+    EXPECT_THAT(get_primary(after, lp),
+                testing::AnyOf(get_primary(before, lp), 7));
+  }
+}
+
+TEST(PlacementTest, RingNeighborsWrapAroundAndSkipEvictedNodes) {
+  EXPECT_THAT(list_ring_neighbors(create_configuration(80, {}, {2}), 1, 2),
+              testing::ElementsAre(3, 4, 79, 0));
+}
+
+TEST(PlacementTest, TreeReachesEachParticipantOnce) {
+  pb::Configuration configuration = create_configuration(250, {}, {17});
+  configuration.set_coordinator(3);
+  std::set<NodeIndex> reached;
+  for (std::deque<NodeIndex> queue = {3}; !queue.empty(); queue.pop_front()) {
+    ASSERT_TRUE(reached.insert(queue.front()).second);
+    for (const NodeIndex child :
+         find_tree_position(configuration, queue.front()).children) {
+      EXPECT_EQ(find_tree_position(configuration, child).parent, queue.front());
+      queue.push_back(child);
+    }
+  }
+  EXPECT_THAT(reached, SizeIs(249));
+  EXPECT_FALSE(reached.contains(17));
+}
+
+TEST(PlacementTest, AnEvictionChangesOnlyTheTreeAroundTheNode) {
+  const pb::Configuration healthy = create_configuration(250);
+  const pb::Configuration degraded = create_configuration(250, {}, {100, 248});
+  for (NodeIndex node = 7; node < 250; ++node) {
+    if (!is_participant(degraded, node)) continue;
+    const NodeIndex parent = find_tree_position(healthy, node).parent;
+    EXPECT_EQ(find_tree_position(degraded, node).parent,
+              parent == 248 ? 5 : parent);
+  }
+}
+
+}  // namespace
+}  // namespace twinwarp

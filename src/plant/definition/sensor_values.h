@@ -1,0 +1,33 @@
+#pragma once
+
+// The values that each kind of sensor accepts.
+
+#include <array>
+#include <optional>
+#include <string_view>
+
+#include "kernel/reading.h"
+#include "plant/state/state.h"
+
+namespace twinwarp::plant {
+
+// In the order of Verdict.
+inline constexpr std::array<std::string_view, 4> kVerdictNames = {
+    "", "pass", "rework", "scrap"};
+
+// Bad quality is valid for every kind.
+bool is_valid_value(SensorKind kind, const Value& value);
+
+// Describes the values for which is_valid_value holds.
+std::string_view describe_valid_values(SensorKind kind);
+
+// Stands for a body whose tag could not be read. No text has this ID.
+inline constexpr PartId kFailedReadId = {.high = 0, .low = 1};
+
+// Returns nothing for the value of an empty register.
+std::optional<PartId> parse_body_id(const Value& value);
+
+// Returns Verdict::kNone if `value` is not a verdict.
+Verdict parse_verdict(const Value& value);
+
+}  // namespace twinwarp::plant

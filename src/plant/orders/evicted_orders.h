@@ -1,0 +1,21 @@
+#pragma once
+
+// Fingerprints of the orders that a source has evicted from its OrderTable, by
+// which it recognizes them in a repeated plan. A fingerprint covers the ID and
+// the sequence number, so a reused ID and a rush order are new orders.
+// See journal/bugs/resent_plan_rebuilds_old_orders.md.
+
+#include "plant/state/step.h"
+
+namespace twinwarp::plant {
+
+// A source keeps at least this many of the latest fingerprints.
+inline constexpr std::size_t kEvictedOrderCount = 100000;
+
+bool has_order_fingerprint(const StateView& state, const PartId& id,
+                           std::uint32_t sequence);
+
+// May add records.
+void add_order_fingerprint(Step& step, PartId id, std::uint32_t sequence);
+
+}  // namespace twinwarp::plant

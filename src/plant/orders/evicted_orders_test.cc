@@ -1,0 +1,90 @@
+#include "plant/orders/evicted_orders.h"
+
+#include <gtest/gtest.h>
+
+#include "plant/orders/orders.h"
+#include "plant/testing/test_plant.h"
+
+namespace twinwarp::plant {
+namespace {
+
+class EvictedOrdersTest : public testing::Test {
+ protected:
+  static constexpr int kBatchSize = 1000;
+
+  // Submits the orders V`first` to V`end - 1`, whose sequence numbers begin at
+  // `first + offset`, and builds them. Returns how many were planned.
+  int build_orders(int first, int end, int offset = 0) {
+    int planned_count = 0;
+    while (first < end) {
+      nlohmann::json change;
+      for (const int batch_end = std::min(first + kBatchSize, end);
+           first < batch_end; ++first) {
+        change["orders"].push_back(
+            {{"id", fmt::format("V{}", first)}, {"sequence", first + offset}});
+      }
+      plant_.add_changes(change.dump());
+      plant_.run_until(time_ += kMillisecond);
+      const int former_count = planned_count;
+      visit_orders(StateView(plant_.get_bytes("in")), [&](const Order& order) {
+        planned_count += order.status == OrderStatus::kPlanned;
+      });
+      plant_.run_until(time_ += (planned_count - former_count) * kSecond);
+    }
+    return planned_count;
+  }
+
+  TestPlant plant_{format_plant_file(
+      R"({"name":"in","type":"source","interval":"1s","next":"out"},
+         {"name":"out","type":"sink"})")};
+  Duration time_ = 0;
+};
+
+TEST_F(EvictedOrdersTest, RepeatedPlanBuildsOnlyItsNewOrders) {
+  ASSERT_EQ(build_orders(0, 10000), 10000);
+  EXPECT_EQ(build_orders(0, 10010), 10);
+}
+
+TEST_F(EvictedOrdersTest, ReusedIdsAndSequenceNumbersAreNewOrders) {
+  ASSERT_EQ(build_orders(0, 7000), 7000);
+  EXPECT_EQ(build_orders(0, 100, 7000), 100);
+  EXPECT_EQ(build_orders(8000, 8100, -8000), 100);
+}
+
+TEST_F(EvictedOrdersTest, OrderRenumberedAfterItsStartIsNotBuiltAgain) {
+  ASSERT_EQ(build_orders(0, 10), 10);
+  ASSERT_EQ(build_orders(0, 10, 10), 0);
+  ASSERT_EQ(build_orders(20, 7020), 7000);
+  EXPECT_EQ(build_orders(0, 10, 10), 0);
+}
+
+TEST_F(EvictedOrdersTest, LatestFingerprintsStayInBoundedState) {
+  constexpr int kOrderCount = kEvictedOrderCount + 3 * kMaxEndedOrderCount;
+  ASSERT_EQ(build_orders(0, kOrderCount), kOrderCount);
+  EXPECT_EQ(build_orders(2 * kMaxEndedOrderCount, kOrderCount), 0);
+  EXPECT_LT(plant_.get_bytes("in").size(), 1500000);
+}
+
+TEST(EvictedOrderAttributesTest, UpdateCorrectsABodyInThePlant) {
+  TestPlant plant(format_plant_file(
+      R"({"name":"in","type":"source","next":"store"},
+         {"name":"store","type":"conveyor","capacity":9000,"travel_time":"9h",
+          "next":"out"},
+         {"name":"out","type":"sink"})",
+      R"({"name":"in.id","object":"in","kind":"body_id"})",
+      R"("colors":{"white":1,"red":0},)"));
+  Duration time = 0;
+  for (std::size_t number = 0; number < kMaxEndedOrderCount + 10; ++number) {
+    plant.add_changes(fmt::format(
+        R"({{"orders":[{{"id":"V{0}","sequence":{0}}}]}})", number));
+    plant.add_reading(time += kSecond, "in.id", fmt::format("V{}", number));
+    plant.run_until(time);
+  }
+  plant.add_changes(R"({"orders":[{"id":"V0","sequence":0,"color":"red"}]})");
+  const auto state = plant.run_until(time + kSecond).get_state("store");
+  EXPECT_EQ(state["parts"][0]["id"], "V0");
+  EXPECT_EQ(state["parts"][0]["color"], "red");
+}
+
+}  // namespace
+}  // namespace twinwarp::plant

@@ -1,0 +1,228 @@
+#include "plant/orders/order_values.h"
+
+#include <fmt/format.h>
+
+#include <map>
+#include <nlohmann/json.hpp>
+#include <set>
+
+#include "absl/strings/match.h"
+#include "absl/strings/numbers.h"
+#include "absl/strings/str_split.h"
+#include "base/status.h"
+#include "plant/definition/field_error.h"
+#include "plant/definition/names.h"
+#include "plant/definition/parameters.h"
+#include "plant/definition/sensor_values.h"
+
+namespace twinwarp::plant {
+namespace {
+
+using Json = nlohmann::json;
+
+// The next value marks the reading of a lost hold.
+constexpr std::uint32_t kMaxOrderSequence = 0xfffffffe;
+constexpr std::array<std::string_view, 6> kOrderFields = {
+    "id", "sequence", "variant", "color", "source", "cancel"};
+
+bool parse_attribute(const std::string& text, std::size_t count,
+                     std::uint8_t& attribute) {
+  if (text == "-") return true;
+  std::uint32_t index = 0;
+  if (!absl::SimpleAtoi(text, &index) || index >= count) return false;
+  attribute = index;
+  return true;
+}
+
+// The exact spelling has priority over one in another case.
+absl::StatusOr<std::string> format_attribute(
+    const Json& order, const char* field,
+    const std::vector<std::string>& names) {
+  const Json value = order.value(field, Json());
+  if (value.is_null()) return "-";
+  const std::string name = get_text(value);
+  std::optional<std::size_t> index = find_name<std::size_t>(names, name);
+  for (std::size_t other = 0; !index && other < names.size(); ++other) {
+    if (absl::EqualsIgnoreCase(names[other], name)) index = other;
+  }
+  if (index) return fmt::to_string(*index);
+  return create_field_error(
+      field, value, fmt::format("must be one of {}", fmt::join(names, ", ")));
+}
+
+std::string get_order_id(const Json& order) {
+  const Json value = order.value("id", Json());
+  return value.is_number_integer() ? value.dump() : get_text(value);
+}
+
+class OrderConverter {
+ public:
+  OrderConverter(const PlantDefinition& plant, Time time)
+      : plant_(plant), time_(time) {
+    for (ObjectIndex index = 0; index < plant.objects.size(); ++index) {
+      const ObjectDefinition& object = plant.objects[index];
+      if (object.type == ObjectType::kSource && !object.is_feeder) {
+        body_sources_.push_back(index);
+      }
+    }
+  }
+
+  absl::Status add_order(const Json& order, std::uint32_t index) {
+    for (const auto& item : order.items()) {
+      if (find_name<std::size_t>(kOrderFields, item.key())) continue;
+      return create_unknown_field_error(item.key(), item.value(), kOrderFields);
+    }
+    TWINWARP_ASSIGN_OR_RETURN(const ObjectIndex source, select_source(order));
+    TWINWARP_ASSIGN_OR_RETURN(const std::string id, register_id(order, source));
+    const Json cancel = order.value("cancel", Json(false));
+    if (!cancel.is_boolean()) {
+      return create_field_error("cancel", cancel, "must be true or false");
+    }
+    if (cancel.get<bool>()) {
+      cancellations_.emplace_back(source, IndexedText{id, index});
+      return absl::OkStatus();
+    }
+    const Json sequence = order.value("sequence", Json());
+    if (!sequence.is_number_integer() ||
+        sequence.get<std::uint64_t>() > kMaxOrderSequence) {
+      return create_field_error(
+          "sequence", sequence,
+          fmt::format("must be an integer from 0 to {}", kMaxOrderSequence));
+    }
+    TWINWARP_ASSIGN_OR_RETURN(
+        const std::string variant,
+        format_attribute(order, "variant", plant_.variants));
+    TWINWARP_ASSIGN_OR_RETURN(const std::string color,
+                              format_attribute(order, "color", plant_.colors));
+    const auto [entry, is_unique] = values_.try_emplace(
+        {source, sequence.get<std::uint32_t>()},
+        IndexedText{fmt::format("{} {} {}", id, variant, color), index});
+    if (is_unique) return absl::OkStatus();
+    return create_field_error(
+        "sequence", sequence,
+        fmt::format(
+            "is also that of the order \"{}\"",
+            entry->second.text.substr(0, entry->second.text.find(' '))));
+  }
+
+  std::vector<Reading> take_readings(std::vector<std::uint32_t>* indexes) {
+    // Cancellations get sequence numbers that no order of the source has.
+    for (std::uint32_t sequence = 0;
+         const auto& [source, id] : cancellations_) {
+      while (!values_.try_emplace({source, sequence++}, id).second) {
+      }
+    }
+    std::vector<Reading> readings;
+    readings.reserve(values_.size());
+    for (const auto& [key, value] : values_) {
+      readings.push_back({time_,
+                          get_parameter_sensor(key.first, Parameter::kOrder),
+                          key.second, Value::from_string(value.text)});
+      if (indexes != nullptr) indexes->push_back(value.index);
+    }
+    return readings;
+  }
+
+ private:
+  struct IndexedText {
+    std::string text;
+    std::uint32_t index = 0;
+  };
+
+  absl::StatusOr<ObjectIndex> select_source(const Json& order) const {
+    const Json name = order.value("source", Json());
+    if (name.is_null()) {
+      if (body_sources_.size() == 1) return body_sources_[0];
+      return absl::InvalidArgumentError(
+          fmt::format("source: is required, because {} sources supply bodies",
+                      body_sources_.size()));
+    }
+    const std::optional<ObjectIndex> source =
+        plant_.find_object(get_text(name));
+    if (source && plant_.objects[*source].type == ObjectType::kSource) {
+      return *source;
+    }
+    return create_field_error("source", name, "no source has this name");
+  }
+
+  // A feeder may have an order for each body.
+  absl::StatusOr<std::string> register_id(const Json& order,
+                                          ObjectIndex source) {
+    const Json value = order.value("id", Json());
+    std::string id = get_order_id(order);
+    const auto change = parse_order_value(plant_, id);
+    if (!change.ok() || !change->is_cancelled) {
+      return create_field_error(
+          "id", value,
+          fmt::format("must be {}, and not of the model's own form P0-17",
+                      PartId::kSyntax));
+    }
+    if (parse_body_id(Value::from_string(id)) != change->id) {
+      return create_field_error(
+          "id", value,
+          "is what a reader reports for a failed read or an empty register");
+    }
+    if (!ids_.emplace(plant_.objects[source].is_feeder ? source : kNoObject, id)
+             .second) {
+      return create_field_error("id", value,
+                                "is also that of an earlier order");
+    }
+    return id;
+  }
+
+  const PlantDefinition& plant_;
+  const Time time_;
+  std::vector<ObjectIndex> body_sources_;
+  std::set<std::pair<ObjectIndex, std::string>> ids_;
+  // By source and sequence number.
+  std::map<std::pair<ObjectIndex, std::uint32_t>, IndexedText> values_;
+  std::vector<std::pair<ObjectIndex, IndexedText>> cancellations_;
+};
+
+}  // namespace
+
+absl::StatusOr<OrderChange> parse_order_value(const PlantDefinition& plant,
+                                              std::string_view text) {
+  const std::vector<std::string> words =
+      absl::StrSplit(convert_to_absl(text), ' ');
+  const std::optional<PartId> id =
+      PartId::parse_text(text.substr(0, text.find(' ')));
+  OrderChange change = {.id = id.value_or(PartId()),
+                        .is_cancelled = words.size() == 1};
+  if (id && !id->is_generated() &&
+      (change.is_cancelled ||
+       (words.size() == 3 &&
+        parse_attribute(words[1], plant.variants.size(), change.variant) &&
+        parse_attribute(words[2], plant.colors.size(), change.color)))) {
+    return change;
+  }
+  return absl::InvalidArgumentError(
+      "must be an order ID, optionally followed by the indexes of a variant "
+      "and a color");
+}
+
+absl::StatusOr<std::vector<Reading>> convert_orders(
+    const PlantDefinition& plant, const Json& orders, Time time,
+    std::vector<std::uint32_t>* indexes) {
+  if (!orders.is_array() || orders.empty() ||
+      orders.size() > kMaxOrdersPerRequest) {
+    return absl::InvalidArgumentError(fmt::format(
+        "orders: must be an array of 1 to {} orders", kMaxOrdersPerRequest));
+  }
+  OrderConverter converter(plant, time);
+  for (std::size_t index = 0; index < orders.size(); ++index) {
+    const Json& order = orders[index];
+    const std::string field = fmt::format("orders[{}]", index);
+    if (!order.is_object()) {
+      return create_field_error(field, order, "must be an object");
+    }
+    const absl::Status status = converter.add_order(order, index);
+    if (status.ok()) continue;
+    return absl::InvalidArgumentError(
+        fmt::format("{}.{} (order \"{:.40}\")", field,
+                    std::string(status.message()), get_order_id(order)));
+  }
+  return converter.take_readings(indexes);
+}
+
+}  // namespace twinwarp::plant

@@ -1,0 +1,164 @@
+#include "scenario/baseline/ensemble.h"
+
+#include <algorithm>
+
+#include "scenario/arithmetic.h"
+#include "scenario/baseline/baseline_plan.h"
+#include "scenario/request.h"
+#include "scenario/scheduler/live_inputs.h"
+#include "scenario/window.h"
+
+namespace twinwarp {
+namespace {
+
+// Each request extends the renewals by this, up to the maximum.
+constexpr Duration kDemandDuration = 3 * kMinute;
+constexpr Duration kMaxDemandDuration = 30 * kMinute;
+// Bounds the time for the recordings until the previous baselines are too old.
+constexpr Duration kMinRefreshLead = 5 * kSecond;
+constexpr Duration kMaxRefreshLead = 20 * kSecond;
+// After a request that cannot use the ensemble, which recordings would slow.
+constexpr Duration kRefreshDeferral = 10 * kSecond;
+// Applies after a live change.
+constexpr Duration kMinEnsembleRefreshPeriod = 20 * kSecond;
+constexpr std::size_t kMinLargeClusterThreadCount = 60;
+// The recordings use one in this many threads: on average, on average in a
+// small cluster, and at any time.
+constexpr std::size_t kMeanThreadDivisor = 3;
+constexpr std::size_t kSmallClusterThreadDivisor = 8;
+constexpr std::size_t kPeakThreadDivisor = 2;
+
+}  // namespace
+
+void Ensemble::record_demand(const pb::ScenarioRequest& request,
+                             bool is_recorded) {
+  const Time now = context_.get_monotonic_time();
+  if (!request.allows_earlier_fork() ||
+      request.seed() != context_.twin.get_genesis().seed() ||
+      request.engine() != pb::ScenarioRequest::AUTOMATIC ||
+      !is_recordable(*context_.definition, request.horizon(),
+                     request.sample_interval()) ||
+      !is_worth_sharing(context_, directory_, request.horizon())) {
+    next_refresh_time_ = std::max(next_refresh_time_, now + kRefreshDeferral);
+    return;
+  }
+  // A much smaller request does not justify the present size.
+  if (now < demand_end_time_ &&
+      2 * request.replication_count() < demand_.replication_count()) {
+    return;
+  }
+  if (now >= demand_end_time_) next_refresh_time_ = now;
+  // Much smaller requests have not justified the new size.
+  const Time start_time =
+      2 * demand_.replication_count() < request.replication_count()
+          ? now
+          : std::max(demand_end_time_, now);
+  demand_end_time_ =
+      std::min(start_time + kDemandDuration, now + kMaxDemandDuration);
+  demand_.set_seed(request.seed());
+  demand_.set_horizon(request.horizon());
+  demand_.set_extension(has_regular_samples(request) ? request.extension() : 0);
+  demand_.set_sample_interval(request.sample_interval());
+  demand_.set_replication_count(request.replication_count());
+  if (!is_recorded) return;
+  const Duration age =
+      context_.twin.get_statistics().commit_point - request.fork_time();
+  next_refresh_time_ =
+      std::max(next_refresh_time_, now + get_refresh_period() - age);
+}
+
+Duration Ensemble::get_refresh_period() const {
+  // The slowest recording takes up to twice the median.
+  const Duration lead =
+      2 * directory_.get_recording_duration(demand_.horizon());
+  return kMaxSharedForkAge -
+         (lead == 0 ? kMaxRefreshLead
+                    : std::clamp(lead, kMinRefreshLead, kMaxRefreshLead));
+}
+
+void Ensemble::tick(Time min_fork_time) {
+  min_fork_time_ = min_fork_time;
+  if (entries_.empty() || (context_.get_monotonic_time() < demand_end_time_ &&
+                           entries_.front()->id.fork_time() >= min_fork_time)) {
+    return;
+  }
+  entries_.clear();
+  next_refresh_time_ = last_refresh_time_ + kMinEnsembleRefreshPeriod;
+}
+
+// The forecast may have recorded `entry` with a shorter horizon.
+bool Ensemble::needs_recording(const BaselineReference& entry) const {
+  return entry->recording == nullptr && entry->failed_recording_count == 0 &&
+         !entry->results.contains(horizon_) &&
+         entry->get_cached_horizon() < horizon_;
+}
+
+bool Ensemble::is_refresh_due() const {
+  const Time now = context_.get_monotonic_time();
+  return now < demand_end_time_ && now >= next_refresh_time_;
+}
+
+bool Ensemble::can_start_run() const {
+  // A recording that starts later would soon be too old to be shared.
+  return is_refresh_due() ||
+         (context_.get_monotonic_time() <
+              last_refresh_time_ + get_refresh_period() / 2 &&
+          std::ranges::any_of(
+              entries_, std::bind_front(&Ensemble::needs_recording, this)));
+}
+
+void Ensemble::replace_entries(std::size_t thread_count) {
+  const Time commit_point = context_.twin.get_statistics().commit_point;
+  // The forecast or a request may have started baselines recently.
+  const Time fork_time =
+      directory_
+          .find_best_fork_time(
+              demand_,
+              std::max(min_fork_time_, commit_point - get_refresh_period() / 2),
+              /*counts_unrecorded=*/true)
+          .value_or(commit_point);
+  last_refresh_time_ = context_.get_monotonic_time();
+  next_refresh_time_ =
+      last_refresh_time_ + get_refresh_period() - (commit_point - fork_time);
+  horizon_ = demand_.horizon();
+  extension_ = demand_.extension();
+  Duration run_duration = directory_.get_recording_duration(horizon_);
+  if (run_duration == 0)
+    run_duration = estimate_run_duration(context_, horizon_) + 1;
+  // A longer recording would be replaced before it is complete.
+  const std::size_t affordable_count =
+      run_duration > get_refresh_period()
+          ? 0
+          : thread_count * get_refresh_period() / run_duration /
+                (thread_count < kMinLargeClusterThreadCount
+                     ? kSmallClusterThreadDivisor
+                     : kMeanThreadDivisor);
+  pb::ScenarioRequest request = demand_;
+  request.set_fork_time(fork_time);
+  // A request waits as long for a few missing baselines as for all.
+  if (3 * affordable_count < 2 * std::size_t{request.replication_count()})
+    request.set_replication_count(affordable_count);
+  entries_ = directory_.acquire_entries(request, /*creates_entries=*/true);
+}
+
+void Ensemble::start_runs(NodePool& pool) {
+  if (!can_start_run()) return;
+  if (is_refresh_due()) replace_entries(pool.count_threads());
+  auto recording_count = static_cast<std::size_t>(std::ranges::count_if(
+      entries_, [](const auto& entry) { return entry->recording != nullptr; }));
+  for (const BaselineReference& entry : entries_) {
+    if (!needs_recording(entry)) continue;
+    const std::vector<NodeIndex> idle_nodes = pool.list_idle_nodes();
+    if (idle_nodes.empty() ||
+        ++recording_count >
+            divide_rounding_up(pool.count_threads(), kPeakThreadDivisor)) {
+      return;
+    }
+    const auto node =
+        directory_.start_recording(*entry, horizon_, extension_, idle_nodes);
+    if (!node) return;
+    pool.add_run({*node}, /*is_long=*/false);
+  }
+}
+
+}  // namespace twinwarp

@@ -1,0 +1,229 @@
+#include "ingest/disorder_watermark.h"
+#include "ingest/gate_sources.h"
+#include "scripted/source_fixture.h"
+#include "sources/source_table.h"
+
+namespace twinwarp::scripted {
+namespace {
+
+class HoldTest : public SourceFixture {
+ protected:
+  // Sends a request with max_disorder as the API does, and waits for the next
+  // flush.
+  void send_disordered(const DisorderedRequest& request) {
+    TwinService& service = get_cluster().get_service(2);
+    ASSERT_TRUE(write_batch(2, {.source = "gateway",
+                                .readings = {request.readings.begin(),
+                                             request.readings.end()},
+                                .derived_watermark = derive_watermark(
+                                    request, service.get_cluster_time().value(),
+                                    service.get_genesis())})
+                    .ok());
+    get_cluster().run_for(100 * kMillisecond);
+  }
+
+  void send_gate_reading() {
+    const Time time = get_cluster().get_time();
+    ASSERT_TRUE(write_batch(2, {.source = "gateway",
+                                .watermark = time,
+                                .readings = {{time, kGateSensor}}})
+                    .ok());
+    get_cluster().run_for(kSecond);
+  }
+  std::ptrdiff_t count_outages() {
+    EXPECT_TRUE(wait_for_commit(2));
+    return std::ranges::count_if(list_readings(2, kGateSensor),
+                                 is_outage_reading);
+  }
+};
+
+TEST_F(HoldTest, ASourceThatAdvancesBehindWallClockKeepsItsHold) {
+  ScriptedCluster& cluster = start_cluster();
+  send_heartbeat();
+  // Each request first times out on two nodes.
+  for (int count = 0; count < 10; ++count) {
+    const Time time = cluster.get_time();
+    cluster.run_for(4 * kSecond);
+    const auto result = write_batch(
+        2, {.source = "gateway", .watermark = time, .readings = {{time, 1}}});
+    ASSERT_EQ(result.value().admissions.at(0), Admission::kAccepted);
+  }
+}
+
+TEST_F(HoldTest, ADerivedWatermarkThatFallsAfterAHeartbeatIsNoWrongClock) {
+  constexpr Duration kMaxDisorder = 1800 * kMillisecond;
+  ScriptedCluster& cluster = start_cluster();
+  for (int count = 0; count < 15; ++count) {
+    send_disordered(
+        {.max_disorder = kMaxDisorder, .arrival_time = cluster.get_time()});
+  }
+  for (int count = 0; count < 15; ++count) {
+    const Reading reading{cluster.get_time() - 1500 * kMillisecond, 1};
+    send_disordered({.max_disorder = kMaxDisorder, .readings = {&reading, 1}});
+    ASSERT_NE(read_source_state(), "wrong_clock");
+  }
+  for (int count = 0; count < 15; ++count) {
+    send_disordered({.max_disorder = kMaxDisorder,
+                     .heartbeat_time = cluster.get_time() - kHour});
+  }
+  EXPECT_EQ(read_source_state(), "wrong_clock");
+}
+
+TEST_F(HoldTest, InputAfterASuspensionMayBeAsOldAsItsStart) {
+  Time now = kStartTime;
+  ScriptedNetwork network;
+  const Machine machine(now, network, 0);
+  TaskQueue tasks(machine);
+  now += 5 * kSecond;
+  for (; now < kStartTime + 6 * kSecond; now += kMillisecond) {
+    ASSERT_EQ(now - tasks.get_max_input_age(), kStartTime);
+  }
+  now += kMillisecond;
+  EXPECT_EQ(tasks.get_max_input_age(), 0);
+}
+
+TEST_F(HoldTest, ASourceWithADerivedWatermarkConfirmsAStepOfAllClocks) {
+  constexpr Duration kStep = 2 * kMinute;
+  ScriptedCluster& cluster = start_cluster();
+  send_disordered({.heartbeat_time = cluster.get_time()});
+  for (const NodeIndex node : cluster.list_nodes())
+    cluster.get_machine(node).clock_error = kStep;
+  for (int count = 0; count < 10; ++count)
+    send_disordered({.heartbeat_time = cluster.get_time()});
+  EXPECT_FALSE(read_status(0).healthy());
+  for (int count = 0; count < 30; ++count) {
+    send_disordered({.heartbeat_time = cluster.get_time() + kStep});
+  }
+  EXPECT_GT(read_commit_point(0).value(),
+            cluster.get_time() + kStep - 2 * kSecond);
+  EXPECT_TRUE(read_status(0).healthy());
+}
+
+TEST_F(HoldTest, StatusKeepsALostSourceUntilItReturnsOrIsClosed) {
+  ScriptedCluster& cluster = start_cluster();
+  send_heartbeat();
+  send_heartbeat("other");
+  cluster.run_for(11 * kMinute);
+  cluster.stop_nodes({0});
+  ASSERT_TRUE(wait_for_commit(2));
+  EXPECT_EQ(read_source_state(), "expired");
+  send_heartbeat();
+  cluster.run_for(100 * kMillisecond);
+  EXPECT_EQ(read_source_state(), "current");
+  ASSERT_TRUE(close_source("other").ok());
+  EXPECT_EQ(read_source_state("other"), "");
+}
+
+TEST_F(HoldTest, ANewCoordinatorHasExactlyTheSourcesThatWereNotClosed) {
+  ScriptedCluster& cluster = start_cluster();
+  for (const char* source : {"c", "e", "a", "d", "b"}) send_heartbeat(source);
+  for (const char* source : {"e", "a", "c"}) {
+    ASSERT_TRUE(close_source(source).ok());
+  }
+  cluster.stop_nodes({0});
+  cluster.run_for(3 * kSecond);
+  const pb::ClusterStatus status = read_status(2);
+  std::vector<std::string> holders;
+  for (const pb::SourceStatus& source : status.sources()) {
+    if (source.holding()) holders.push_back(source.name());
+  }
+  EXPECT_THAT(holders, ::testing::ElementsAre("b", "d"));
+}
+
+TEST_F(HoldTest, ARepeatedRequestDoesNotRegisterAClosedSource) {
+  ScriptedCluster& cluster = start_cluster();
+  const Time first_watermark = send_heartbeat();
+  cluster.run_for(100 * kMillisecond);
+  const Time last_watermark = send_heartbeat();
+  ASSERT_TRUE(close_source().ok());
+  for (const Time watermark : {last_watermark, first_watermark}) {
+    ASSERT_TRUE(
+        write_batch(3, {.source = "gateway", .watermark = watermark}).ok());
+    EXPECT_EQ(read_source_state(), "");
+  }
+  ASSERT_TRUE(
+      write_batch(3, {.source = "gateway", .watermark = first_watermark - 1})
+          .ok());
+  EXPECT_EQ(read_source_state(), "current");
+}
+
+TEST_F(HoldTest, OnlyAClosedSourceHasToRegisterAgain) {
+  ScriptedCluster& cluster = start_cluster();
+  const auto measure_heartbeat = [&](const char* source) {
+    cluster.run_for(100 * kMillisecond);
+    const Time start_time = send_heartbeat(source);
+    return cluster.get_time() - start_time;
+  };
+  EXPECT_GT(measure_heartbeat("other"), 0);
+  send_heartbeat();
+  ASSERT_TRUE(close_source().ok());
+  EXPECT_EQ(measure_heartbeat("other"), 0);
+  EXPECT_GT(measure_heartbeat("gateway"), 0);
+  EXPECT_EQ(read_source_state(), "current");
+}
+
+TEST_F(HoldTest, ANodeThatMissedACloseRegistersTheSourceAgain) {
+  ClusterView view;
+  view.configuration.set_epoch(5);
+  view.holders = {"gateway"};
+  pb::Directive directive;
+  directive.set_epoch(15);
+  view.record_released_sources(directive, /*previous_epoch=*/5);
+  EXPECT_THAT(view.holders, ::testing::ElementsAre("gateway"));
+  view.record_released_sources(directive, /*previous_epoch=*/10);
+  EXPECT_THAT(view.holders, ::testing::IsEmpty());
+}
+
+TEST_F(HoldTest, OnlyARequestThatArrivedBeforeTheClosePrecedesIt) {
+  const pb::Settings settings;
+  SourceTable sources(settings);
+  sources.add_holder("gateway", kStartTime, 0);
+  sources.close_source("gateway", /*source_version=*/7, 0);
+  pb::HoldRequest::Entry request;
+  request.set_source("gateway");
+  request.set_epoch(5);
+  request.set_source_version(7);
+  EXPECT_TRUE(sources.precedes_close(request, /*epoch=*/5));
+  EXPECT_FALSE(sources.precedes_close(request, /*epoch=*/10));
+  request.set_source_version(8);
+  EXPECT_FALSE(sources.precedes_close(request, /*epoch=*/5));
+}
+
+TEST_F(HoldTest, StatusListsSourcesWhoseClocksAreAnHourOff) {
+  ScriptedCluster& cluster = start_cluster();
+  ASSERT_TRUE(close_source("closed").ok());
+  for (const auto& [source, offset] :
+       {std::pair("ahead", kHour), {"behind", -kHour}, {"closed", -kHour}}) {
+    ASSERT_TRUE(write_batch(2, {.source = source,
+                                .watermark = cluster.get_time() + offset})
+                    .ok());
+  }
+  cluster.run_for(kMinute);
+  EXPECT_EQ(read_source_state("ahead"), "wrong_clock");
+  EXPECT_EQ(read_source_state("behind"), "behind");
+  EXPECT_EQ(read_source_state("closed"), "");
+  EXPECT_TRUE(read_status(0).healthy());
+}
+
+TEST_F(HoldTest, ALostHoldIsLoggedOnceAfterARestartOfAllNodes) {
+  ScriptedCluster& cluster = start_cluster();
+  send_gate_reading();
+  for (int count = 0; count < 2; ++count) {
+    cluster.stop_nodes(cluster.list_nodes());
+    cluster.start_nodes(cluster.list_nodes());
+    EXPECT_EQ(count_outages(), 1);
+  }
+}
+
+TEST_F(HoldTest, ALostHoldIsLoggedAfterAllReplicasOfItsGateHaveMoved) {
+  ScriptedCluster& cluster = start_cluster({.node_count = 6});
+  send_gate_reading();
+  for (const NodeIndex node : {3, 4, 5}) {
+    ASSERT_TRUE(set_drained(node, true).ok());
+    cluster.run_for(2 * kSecond);
+  }
+  EXPECT_EQ(count_outages(), 1);
+}
+
+}  // namespace
+}  // namespace twinwarp::scripted

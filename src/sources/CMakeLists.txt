@@ -1,0 +1,2 @@
+twinwarp_add_layer(sources DEPENDS
+  twinwarp_clock twinwarp_consensus twinwarp_placement)

@@ -1,0 +1,201 @@
+#include "sources/hold_registrar.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <memory>
+#include <utility>
+
+#include "cluster/timeouts.h"
+#include "sources/source_table.h"
+
+namespace twinwarp {
+
+HoldRegistrar::HoldRegistrar(const NodeContext& context, ClusterView& view,
+                             const ClusterClock& clock)
+    : context_(context),
+      view_(view),
+      clock_(clock),
+      queued_([](Holds& total, Holds part) {
+        std::ranges::move(part.entries, std::back_inserter(total.entries));
+        std::ranges::move(part.waiters, std::back_inserter(total.waiters));
+      }) {
+  context.messenger.register_service<
+      pb::RelayedHolds, pb::HoldReply>([this](Peer, pb::RelayedHolds& request,
+                                              Callback<pb::HoldReply> reply) {
+    const auto& entries = request.holds().entries();
+    queued_.add_part({{entries.begin(), entries.end()}, {std::move(reply)}});
+    send_request();
+  });
+}
+
+RequestArrival HoldRegistrar::describe_arrival(Duration age) const {
+  return {
+      .epoch = view_.configuration.epoch(),
+      .source_version = view_.source_version,
+      .time = clock_.is_synchronized()
+                  ? clock_.get_time() - context_.tasks.get_max_input_age() - age
+                  : kMinTime,
+      .running_time = context_.get_running_time()};
+}
+
+pb::HoldRequest::Entry HoldRegistrar::create_entry(
+    const std::string& source, Time watermark, const RequestArrival& arrival) {
+  pb::HoldRequest::Entry entry;
+  entry.set_source(source);
+  entry.set_watermark(watermark);
+  entry.set_epoch(arrival.epoch);
+  entry.set_source_version(arrival.source_version);
+  entry.set_arrival_time(arrival.time);
+  return entry;
+}
+
+void HoldRegistrar::register_source(const pb::HoldRequest::Entry& entry,
+                                    const RequestArrival& arrival,
+                                    Duration timeout,
+                                    Callback<std::uint64_t> done) {
+  const std::string& source = entry.source();
+  if (!clock_.is_confirmed()) {
+    return done(absl::UnavailableError(fmt::format(
+        "node {} does not know the cluster's time yet", context_.get_index())));
+  }
+  if (!is_current(entry.watermark(), arrival))
+    return done(get_source_version());
+  // At another source_version, the known hold may have followed a close.
+  if (is_hold_known(source) && arrival.source_version == view_.source_version &&
+      !must_store_watermark(source, entry.decided_time())) {
+    record_renewal(source);
+    return done(get_source_version());
+  }
+  const auto pending =
+      std::make_shared<Callback<std::uint64_t>>(std::move(done));
+  const auto handle_reply = [this, source, pending,
+                             decided_time = entry.decided_time(),
+                             suspended_duration = get_suspended_duration()](
+                                const absl::StatusOr<pb::HoldReply>& reply) {
+    const Callback<std::uint64_t> done = std::exchange(*pending, nullptr);
+    if (!done) return;
+    if (!reply.ok()) return done(reply.status());
+    if (std::ranges::count(reply->refused_sources(), source) > 0) {
+      return done(absl::ResourceExhaustedError(fmt::format(
+          "source \"{}\" cannot hold the commit point: {} sources already do",
+          source, kMaxHolderCount)));
+    }
+    if (std::ranges::count(reply->aborted_sources(), source) > 0) {
+      return done(absl::AbortedError(
+          fmt::format("the request may have arrived before source \"{}\" was "
+                      "closed; repeat it to start a new hold",
+                      source)));
+    }
+    // No later hold may use the watermark of this request.
+    if (std::ranges::count(reply->closed_sources(), source) > 0)
+      return done(std::uint64_t{0});
+    if (std::ranges::count(reply->deferred_sources(), source) > 0) {
+      return done(absl::UnavailableError(
+          fmt::format("source \"{}\" is being closed", source)));
+    }
+    replied_source_version_ =
+        std::max(replied_source_version_, reply->source_version());
+    if (reply->source_version() >= view_.source_version) {
+      view_.holders.insert(source);
+      renewals_[source].stored_watermark = decided_time;
+      renewals_[source].suspended_duration = suspended_duration;
+      record_renewal(source);
+    }
+    done(reply->source_version());
+  };
+  queued_.add_part({{entry}, {handle_reply}});
+  context_.tasks.schedule_timer(timeout, [handle_reply] {
+    handle_reply(
+        absl::UnavailableError("the coordinator did not answer in time"));
+  });
+  send_request();
+}
+
+void HoldRegistrar::start_epoch() {
+  replied_source_version_ = 0;
+  finish_request(absl::UnavailableError("new epoch"));
+}
+
+bool HoldRegistrar::is_hold_known(const std::string& source) const {
+  // A close does not wait for a node that was evicted while it was suspended.
+  // The suspension also delays the timeouts by which it notices the eviction.
+  const Duration timeout = context_.get_settings().failure_timeout();
+  if (context_.tasks.get_max_input_age() >= timeout) return false;
+  const auto renewal = renewals_.find(source);
+  return view_.holders.contains(source) && renewal != renewals_.end() &&
+         get_suspended_duration() - renewal->second.suspended_duration <
+             timeout &&
+         context_.clock.get_monotonic_time() - renewal->second.monotonic_time <
+             get_max_hold(context_.get_settings(), source) / 2;
+}
+
+void HoldRegistrar::record_renewal(const std::string& source) {
+  renewals_[source].monotonic_time = context_.clock.get_monotonic_time();
+  if (renewals_.size() <= 2 * view_.holders.size()) return;
+  std::erase_if(renewals_, [this](const auto& renewal) {
+    return !view_.holders.contains(renewal.first);
+  });
+}
+
+Duration HoldRegistrar::get_suspended_duration() const {
+  return context_.clock.get_monotonic_time() - context_.get_running_time();
+}
+
+std::uint64_t HoldRegistrar::get_source_version() const {
+  return std::max(view_.source_version, replied_source_version_);
+}
+
+bool HoldRegistrar::is_current(Time watermark,
+                               const RequestArrival& arrival) const {
+  const Time now = clock_.get_time();
+  // The limit keeps a request from outlasting the record of a close.
+  const Duration wait_duration = std::min(
+      context_.get_running_time() - arrival.running_time, kRequestTimeout);
+  return watermark >= now - wait_duration - clock_.get_unconfirmed_lead() -
+                          kCurrentSourceLag &&
+         !is_too_far_ahead(watermark, now, context_.get_settings());
+}
+
+bool HoldRegistrar::must_store_watermark(const std::string& source,
+                                         Time watermark) const {
+  // A smaller advance may be lost, because a new coordinator starts max_hold
+  // afresh. This bounds the writes for a source that is always in the future.
+  constexpr Duration kMinStoredLead = kSecond;
+  Time known_time = clock_.get_time();
+  if (const auto renewal = renewals_.find(source); renewal != renewals_.end())
+    known_time = std::max(known_time, renewal->second.stored_watermark);
+  return watermark > known_time + kMinStoredLead &&
+         !is_too_far_ahead(watermark, clock_.get_time(),
+                           context_.get_settings());
+}
+
+void HoldRegistrar::send_request() {
+  if (!sent_waiters_.empty() || !queued_.has_parts()) return;
+  Holds holds = queued_.take_total();
+  sent_waiters_ = std::move(holds.waiters);
+  pb::RelayedHolds request;
+  request.mutable_holds()->mutable_entries()->Add(holds.entries.begin(),
+                                                  holds.entries.end());
+  if (!view_.is_connected) {
+    return finish_request(absl::UnavailableError(fmt::format(
+        "node {} cannot reach the coordinator", context_.get_index())));
+  }
+  const auto call_parent = [this](const auto& message) {
+    context_.messenger.call_peer<pb::HoldReply>(
+        view_.parent, Lane::kLive, message, 2 * context_.get_call_timeout(),
+        [this, id = request_id_](const absl::StatusOr<pb::HoldReply>& reply) {
+          if (id == request_id_) finish_request(reply);
+        });
+  };
+  if (view_.parent == context_.get_index()) return call_parent(request.holds());
+  call_parent(request);
+}
+
+void HoldRegistrar::finish_request(const absl::StatusOr<pb::HoldReply>& reply) {
+  ++request_id_;
+  for (const auto& done : std::exchange(sent_waiters_, {})) done(reply);
+  send_request();
+}
+
+}  // namespace twinwarp

@@ -1,0 +1,86 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "clock/cluster_clock.h"
+#include "cluster/cluster_view.h"
+#include "cluster/node_context.h"
+#include "rpc/reduction.h"
+#include "sources/request_arrival.h"
+
+namespace twinwarp {
+
+// Registers sources as holders of the commit point. Requests are merged on
+// their way up the tree, because all gateways may start, or register again, at
+// once.
+class HoldRegistrar {
+ public:
+  HoldRegistrar(const NodeContext& context, ClusterView& view,
+                const ClusterClock& clock);
+
+  // For a request that this node has been receiving or decoding for `age`.
+  RequestArrival describe_arrival(Duration age) const;
+  static pb::HoldRequest::Entry create_entry(const std::string& source,
+                                             Time watermark,
+                                             const RequestArrival& arrival);
+  // Calls `done` with the source_version for the request's reports, possibly at
+  // once, when the source is in the register, was closed after the request, or
+  // has no current watermark. Fails with kUnavailable, within `timeout`, if it
+  // should be repeated, and with kAborted if only its client may repeat it.
+  void register_source(const pb::HoldRequest::Entry& entry,
+                       const RequestArrival& arrival, Duration timeout,
+                       Callback<std::uint64_t> done);
+
+  // Whether `watermark` was close enough to wall-clock at `arrival` to start a
+  // hold.
+  bool is_current(Time watermark, const RequestArrival& arrival) const;
+  // Whether `source` holds, and cannot have expired without this node's
+  // knowledge.
+  bool is_hold_known(const std::string& source) const;
+  // Whether `watermark` must reach the register, as an entry's decided_time,
+  // before it is acknowledged. The source may be silent until then, so a new
+  // coordinator would not learn it from the source.
+  bool must_store_watermark(const std::string& source, Time watermark) const;
+
+  // Gives up on the request to the last epoch's parent.
+  void start_epoch();
+
+ private:
+  // Requests for holds, and who waits for their reply.
+  struct Holds {
+    std::vector<pb::HoldRequest::Entry> entries;
+    std::vector<Callback<pb::HoldReply>> waiters;
+  };
+
+  struct Renewal {
+    // The monotonic time of the holder's last current watermark at this node.
+    Time monotonic_time = 0;
+    // The decided_time of the last entry that the coordinator has answered.
+    Time stored_watermark = kMinTime;
+    // get_suspended_duration() when that entry was queued.
+    Duration suspended_duration = 0;
+  };
+
+  void record_renewal(const std::string& source);
+  // The total of this process's suspensions.
+  Duration get_suspended_duration() const;
+  std::uint64_t get_source_version() const;
+  void send_request();
+  void finish_request(const absl::StatusOr<pb::HoldReply>& reply);
+
+  const NodeContext& context_;
+  ClusterView& view_;
+  const ClusterClock& clock_;
+  std::map<std::string, Renewal> renewals_;
+  // The highest of this epoch's replies, which may overtake the waves.
+  std::uint64_t replied_source_version_ = 0;
+  // One request is outstanding at a time.
+  std::uint64_t request_id_ = 0;
+  std::vector<Callback<pb::HoldReply>> sent_waiters_;
+  Reduction<Holds> queued_;
+};
+
+}  // namespace twinwarp

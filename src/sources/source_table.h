@@ -1,0 +1,261 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+#include <string_view>
+#include <utility>
+#include <vector>
+
+#include "base/time.h"
+#include "cluster/cluster.pb.h"
+#include "consensus/register.pb.h"
+#include "sources/source_report.h"
+
+namespace twinwarp {
+
+// A source is current while its watermark is within this of wall-clock.
+inline constexpr Duration kCurrentSourceLag = 2 * kSecond;
+// How long requests of a closed source may still arrive.
+inline constexpr Duration kDelayedRequestLifetime = 10 * kSecond;
+
+inline constexpr int kMaxHolderCount = 10000;
+// The limit for lost sources, and for those that never held.
+inline constexpr std::size_t kMaxNonHolderCount = 1000;
+
+// Whether a source's timestamp `time` shows that its clock is wrong.
+inline bool is_too_far_ahead(Time time, Time now,
+                             const pb::Settings& settings) {
+  return time >
+         now + std::max<Duration>(settings.max_ahead(), kCurrentSourceLag);
+}
+
+// The coordinator's record of which sources hold the commit point, and where.
+// `now` is the cluster's wall-clock, and `running_time` is for timeouts. See
+// journal/hold-expiry.md.
+class SourceTable {
+ public:
+  struct Limit {
+    std::string source;
+    Time watermark = 0;
+  };
+
+  // What the register keeps of a hold; see pb::ControlState.
+  struct StoredHold {
+    std::uint64_t version = 0;
+    Time future_watermark = 0;
+  };
+
+  // `settings` must outlive the table.
+  explicit SourceTable(const pb::Settings& settings) : settings_(settings) {}
+
+  // Adopts the register's lists and starts max_hold afresh for each holder,
+  // unless it was silent for the whole last epoch and the interruption was
+  // short. A holder that has not been heard is at `commit_time`.
+  void reset_sources(const std::vector<std::string>& holders,
+                     std::vector<pb::SourceStatus> lost_sources,
+                     Time commit_time, Time running_time);
+  // Adopts the register's record of a holder. Call it before reset_sources.
+  void restore_hold(const std::string& source, const StoredHold& stored,
+                    Time commit_time, Time running_time);
+  // Sorted by the holder's name.
+  std::vector<StoredHold> list_stored_holds(Time now) const;
+  // Adopts `lags` if another coordinator has written them since this table's
+  // last epoch. Call it between restore_hold and reset_sources.
+  void restore_lags(const pb::HoldLags& lags, std::uint64_t epoch, Time now,
+                    Time running_time);
+  // Only the entries. Their durations are rounded to whole seconds in the
+  // source's favor, so that they change rarely.
+  pb::HoldLags list_lags() const;
+  // The recent watermarks of a holder that could still start a hold.
+  std::vector<Time> list_current_watermarks(const std::string& source,
+                                            Time now) const;
+  // Of the holders' durable watermarks; kMaxTime without a holder.
+  Time find_lowest_watermark() const;
+  // Starts max_hold afresh after a stall that was not the sources' fault.
+  void extend_holds(Time running_time);
+  // While the cluster is overloaded, only silence counts against a hold: a
+  // source may be behind because another one on its machine waits.
+  void set_overloaded(bool is_overloaded) { is_overloaded_ = is_overloaded; }
+
+  // Returns false if `source` already holds. `source_version` is the
+  // register's.
+  bool add_holder(const std::string& source, Time commit_time,
+                  Time running_time, std::uint64_t source_version = 0);
+  // Returns false if `source` neither held nor was lost. `source_version` is
+  // that of the register before the close.
+  bool close_source(const std::string& source, std::uint64_t source_version,
+                    Time running_time);
+  // Whether the request arrived before its source was closed, or repeats one
+  // that did. `epoch` is the current one.
+  bool precedes_close(const pb::HoldRequest::Entry& request,
+                      std::uint64_t epoch) const;
+  // Makes the nodes forget that `source` holds, although it still may.
+  void add_released_source(const std::string& source) {
+    released_sources_.push_back(source);
+  }
+  // Returns the sources that have stopped holding since the last call.
+  std::vector<std::string> take_released_sources() {
+    return std::exchange(released_sources_, {});
+  }
+
+  // Raises the limit of a holder until the next reset_sources.
+  void record_admitted_watermark(const std::string& source, Time watermark,
+                                 std::uint64_t source_version);
+  void record_report(const std::string& source, const SourceReport& report,
+                     Time running_time);
+
+  // Stops the holds that have expired or have a wrong clock. Returns whether
+  // there were any.
+  bool expire_holders(Time now, Time running_time);
+
+  // Whether some source's clock shows `stepped_time`, and no holder's differs.
+  bool confirms_clock_step(Time stepped_time) const;
+
+  // The sources that have lost their holds, until the primaries have logged it.
+  const std::set<std::string>& get_unlogged_losses() const {
+    return unlogged_losses_;
+  }
+  void mark_loss_logged(const std::string& source) {
+    unlogged_losses_.erase(source);
+  }
+
+  std::vector<std::string> get_holders() const;
+  // Oldest loss first.
+  const std::vector<pb::SourceStatus>& get_lost_sources() const {
+    return lost_sources_;
+  }
+  // kMinTime unless `source` holds.
+  Time get_watermark(const std::string& source) const {
+    const auto holder = holders_.find(source);
+    return holder == holders_.end() ? kMinTime : holder->second.watermark;
+  }
+  // The holder with the lowest watermark.
+  std::optional<Limit> get_limit() const;
+  // Sorted by name.
+  std::vector<pb::SourceStatus> get_statuses(Time now) const;
+
+ private:
+  // An unbroken, advancing series of timestamps that starts below
+  // Holder::watermark.
+  struct Regression {
+    Time start_time;
+    // The first timestamp minus start_time.
+    Duration offset;
+    // Whether the first timestamp is below Holder::watermark by more than the
+    // series may deviate from real time.
+    bool is_large_step;
+    Time last_clock_time;
+    int count;
+    // The running time of the last report that counted.
+    Time count_time;
+    // The part of `count` that cannot be delayed copies of earlier requests.
+    int original_count;
+    // Whether the series is too long and regular to be a coincidence.
+    bool is_sustained;
+    // Whether a larger disorder cannot explain the series.
+    bool is_clock_step;
+
+    // Whether timestamps from Holder::watermark on may continue the series.
+    bool can_continue() const;
+  };
+  // A holder that is too far behind must reduce `own_lag` before `deadline`,
+  // which is a Holder::own_time.
+  struct CatchUpTarget {
+    Duration own_lag;
+    Duration deadline;
+  };
+  struct Holder {
+    // The source_version at the start of the hold.
+    std::uint64_t version = 0;
+    Time watermark = kMinTime;
+    // The maximum of `watermark` and the admitted watermarks.
+    Time limit = kMinTime;
+    // The last ones that it sent, which identify repeats of their requests.
+    std::vector<Time> recent_watermarks;
+    // Whether `watermark` came from the source and not from the commit time.
+    bool has_reported = false;
+    // Since the last evaluation.
+    bool has_advanced = false;
+    // Of the last request; empty if that had no timestamp.
+    std::optional<Time> clock_time;
+    // The oldest SourceReport::reading_time since the last evaluation.
+    Time reading_time = kMaxTime;
+    // Whether it has sent old readings since its last advance.
+    bool has_sent_backlog = false;
+    // Whether it has sent a new reading at or before `watermark` since its last
+    // watermark, which may have a request of its own.
+    bool has_late_reading = false;
+    std::optional<Regression> regression;
+    bool has_clock_regressed = false;
+
+    // The running times of the last evaluation, and until which the source
+    // waits for the cluster.
+    Time evaluation_time = 0;
+    Time wait_end_time = kMinTime;
+    // The same, for failed requests only.
+    Time retry_end_time = kMinTime;
+    // How much longer it has waited than its watermark has advanced, since it
+    // was current or advanced over a backlog, a request failed, or the cluster
+    // was interrupted.
+    Duration wait_without_advance = 0;
+    // The running time during which the source did not wait for the cluster.
+    Duration own_time = 0;
+    // The own_time at which it last advanced or was current.
+    Duration advance_time = 0;
+    // Whether it has neither advanced nor been current in this epoch.
+    bool is_silent_since_epoch_start = false;
+    // The part of its lag that the cluster caused.
+    Duration excused_lag = 0;
+    // The remainder, at the last evaluation.
+    Duration own_lag = 0;
+    // Whether the next evaluation excuses any growth of the lag.
+    bool was_interrupted = false;
+    std::optional<CatchUpTarget> catch_up;
+    // Whether an interruption has restarted catch_up since the last progress.
+    bool is_catch_up_restarted = false;
+  };
+  // A source whose watermarks are too far from wall-clock for it to hold.
+  struct NonHolder {
+    SourceReport report;
+    Time report_time = 0;
+  };
+  struct ClosedSource {
+    Time close_time = 0;
+    // A node with a lower source_version has not learned of the close.
+    std::uint64_t source_version = 0;
+    std::vector<Time> recent_watermarks;
+  };
+  using Holders = std::map<std::string, Holder>;
+
+  static void restart_hold(Holder& holder, Time running_time);
+  static void resume_hold(Holder& holder, Time running_time);
+  // Returns the part of the time since the last evaluation that is excused.
+  Duration take_wait_duration(Holder& holder, Time running_time) const;
+  static void detect_regression(Holder& holder, Time clock_time,
+                                bool may_be_copy, bool is_clock_step,
+                                Time running_time);
+  // Returns whether `holder` may go on holding.
+  bool evaluate_hold(Holder& holder, Duration max_hold, Time now,
+                     Time running_time) const;
+  void set_watermark(Holders::value_type& holder, Time watermark);
+  void set_limit(Holders::value_type& holder, Time limit);
+  Holders::iterator erase_holder(Holders::iterator holder);
+  bool erase_lost_source(const std::string& source);
+
+  const pb::Settings& settings_;
+  bool is_overloaded_ = false;
+  // That of the last restore_lags.
+  std::uint64_t epoch_ = 0;
+  Holders holders_;
+  // The limit and name of each entry of holders_.
+  std::set<std::pair<Time, std::string_view>> limits_;
+  std::vector<pb::SourceStatus> lost_sources_;
+  std::map<std::string, NonHolder> non_holders_;
+  std::map<std::string, ClosedSource> closed_sources_;
+  std::vector<std::string> released_sources_;
+  std::set<std::string> unlogged_losses_;
+};
+
+}  // namespace twinwarp
