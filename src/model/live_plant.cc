@@ -12,6 +12,8 @@
 #include "model/version2/reader.h"
 #include "model/version3/migration.h"
 #include "model/version3/reader.h"
+#include "model/version4/migration.h"
+#include "model/version4/reader.h"
 #include "plant/definition/event_rate.h"
 #include "plant/definition/sensors.h"
 #include "plant/model/plant_model.h"
@@ -36,6 +38,8 @@ constexpr std::array kRetiredVersions = {
                    version2::migrate_snapshot},
     RetiredVersion{"37eeff9", version3::create_reader,
                    version3::migrate_snapshot},
+    RetiredVersion{"7ffd00f", version4::create_reader,
+                   version4::migrate_snapshot},
 };
 static_assert(kRetiredVersions.size() + 1 == plant::kModelVersion);
 

@@ -8,7 +8,7 @@
 
 namespace twinwarp {
 
-// Adds the values of a JSON or plain-text payload to `builder`; docs/ingest.md
+// Adds the values of a JSON or plain-text payload to `builder`; docs/mqtt.md
 // has the rules. A numeric time without a unit in `options` has the unit that
 // its magnitude suggests. A value without a time gets `default_time`, and is
 // refused if that is absent.

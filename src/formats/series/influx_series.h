@@ -32,7 +32,7 @@ struct InfluxSeries {
 // Returns the tags of `series` except "sensor", which is a name.
 ContextFields list_context_tags(const InfluxSeries& series);
 
-// Names the fields of one series; see docs/ingest.md.
+// Names the fields of one series; see docs/series.md.
 class InfluxFieldNamer {
  public:
   // `has_tag_map` adds the names that only a tag map can know.

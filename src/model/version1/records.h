@@ -5,6 +5,7 @@
 
 #include <cstdint>
 
+#include "plant/state/record_kind.h"
 #include "plant/state/state.h"
 
 namespace twinwarp::version1 {
@@ -14,13 +15,13 @@ inline constexpr auto kConfirmedStage = static_cast<plant::Stage>(3);
 
 // A part that a sighting of another part displaced from this object.
 struct UnlocatedRecord {
-  static constexpr std::uint16_t kKind = 10;
+  static constexpr auto kKind = plant::RecordKind::kVersion1Unlocated;
 
   plant::Slot slot{};
 };
 
 struct CompletionRecord {
-  static constexpr std::uint16_t kKind = 14;
+  static constexpr auto kKind = plant::RecordKind::kVersion1Completion;
 
   bool is_reporting = false;
   bool is_unconfirmed = false;
@@ -32,7 +33,7 @@ struct CompletionRecord {
 
 // The last value of the counter that is the key.
 struct CounterRecord {
-  static constexpr std::uint16_t kKind = 15;
+  static constexpr auto kKind = plant::RecordKind::kVersion1Counter;
 
   double value = 0;
 };

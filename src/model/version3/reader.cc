@@ -10,7 +10,7 @@ namespace twinwarp::version3 {
 
 nlohmann::json Reader::describe_state(ObjectIndex object,
                                       std::string_view state) const {
-  nlohmann::json description = PlantVersion::describe_state(object, state);
+  nlohmann::json description = version4::Reader::describe_state(object, state);
   if (description.contains("target_capacity")) {
     description["parameters"]["capacity"] = description["target_capacity"];
     description.erase("target_capacity");
@@ -43,7 +43,7 @@ std::vector<plant::Wait> Reader::list_waits(const Snapshot& snapshot) const {
         activity == plant::Activity::kOffShift)
       paused_objects.insert(state.object);
   }
-  std::vector<plant::Wait> waits = PlantVersion::list_waits(snapshot);
+  std::vector<plant::Wait> waits = version4::Reader::list_waits(snapshot);
   for (plant::Wait& wait : waits) {
     if (wait.reason == plant::Wait::Reason::kClosedOutput)
       wait.reason = plant::Wait::Reason::kSlot;
@@ -72,8 +72,8 @@ nlohmann::json Reader::describe_kpis(const plant::KpiTotals& from,
       entry.area = last_areas[entry.object];
     return totals;
   };
-  return PlantVersion::describe_kpis(assign_last_areas(from),
-                                     assign_last_areas(to));
+  return version4::Reader::describe_kpis(assign_last_areas(from),
+                                         assign_last_areas(to));
 }
 
 std::shared_ptr<const PlantVersion> create_reader(

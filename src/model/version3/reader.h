@@ -1,15 +1,15 @@
 #pragma once
 
-#include "model/plant_version.h"
+#include "model/version4/reader.h"
 
 namespace twinwarp::version3 {
 
 // Gives the answers of model version 3.
 // tests/end_to_end/storage/test_stored_cluster.py compares them with those that
 // its release recorded.
-class Reader : public PlantVersion {
+class Reader : public version4::Reader {
  public:
-  using PlantVersion::PlantVersion;
+  using version4::Reader::Reader;
 
   nlohmann::json describe_state(ObjectIndex object,
                                 std::string_view state) const override;

@@ -10,6 +10,7 @@
 #include "plant/changes/removal.h"
 #include "plant/definition/names.h"
 #include "plant/resources/availability.h"
+#include "plant/state/record_kind.h"
 #include "plant/tracking/tracking_hooks.h"
 
 namespace twinwarp::plant {
@@ -33,7 +34,7 @@ static_assert(std::has_unique_object_representations_v<StructureMessage>);
 
 // When a link of the object was last rewired.
 struct RewiringRecord {
-  static constexpr std::uint16_t kKind = 23;
+  static constexpr RecordKind kKind = RecordKind::kRewiring;
 
   Time time = kMinTime;
 };
@@ -41,7 +42,7 @@ struct RewiringRecord {
 // The parameter of a kSelectedValue that follows in this instant, or kFork if
 // that value is for other objects.
 struct SelectionRecord {
-  static constexpr std::uint16_t kKind = 30;
+  static constexpr RecordKind kKind = RecordKind::kSelection;
 
   Parameter parameter = Parameter::kFork;
   std::uint32_t reserved = 0;

@@ -7,6 +7,7 @@
 #include <array>
 #include <cstdint>
 
+#include "plant/state/record_kind.h"
 #include "plant/state/state.h"
 
 namespace twinwarp::plant {
@@ -24,7 +25,7 @@ struct LineFactors {
 // Exists on the objects of a counter's line, and from the first reading of a
 // fault or a verdict on.
 struct ObservationRecord {
-  static constexpr std::uint16_t kKind = 70;
+  static constexpr RecordKind kKind = RecordKind::kObservation;
 
   bool has_cycle_model(const Parameters& model) const {
     return cycle_time == model.process_time.mean;
@@ -61,7 +62,7 @@ struct ObservationRecord {
 
 // Accompanies ObservationRecord from model version 4 on.
 struct FaultObservationRecord {
-  static constexpr std::uint16_t kKind = 76;
+  static constexpr RecordKind kKind = RecordKind::kFaultObservation;
 
   // The failures in ObservationRecord::repair_time.
   double repair_count = 0;
@@ -81,14 +82,14 @@ inline FaultObservationRecord derive_fault_observations(
 // The `stop_for` of another object among a station and its devices. The key is
 // that object.
 struct PlannedStopRecord {
-  static constexpr std::uint16_t kKind = 81;
+  static constexpr RecordKind kKind = RecordKind::kPlannedStop;
 
   Time stop_until = kMinTime;
 };
 
 // On an inspection whose outcomes a sensor has reported.
 struct OutcomesRecord {
-  static constexpr std::uint16_t kKind = 71;
+  static constexpr RecordKind kKind = RecordKind::kOutcomes;
 
   Time time = kMinTime;
   // The departures so far: all, to rework, and as scrap.
@@ -104,7 +105,7 @@ enum Outcome : std::uint32_t { kReworkOutcome, kScrapOutcome };
 
 // Accompanies OutcomesRecord from model version 4 on. The key is an Outcome.
 struct VerdictCountRecord {
-  static constexpr std::uint16_t kKind = 77;
+  static constexpr RecordKind kKind = RecordKind::kVerdictCount;
 
   // The sensor's verdicts: all, the passes, those after a pass, and the
   // Outcome.
@@ -124,7 +125,7 @@ struct VerdictCountRecord {
 
 // On an inspection: whether another object in its main flow has a closed gate.
 struct FlowGateRecord {
-  static constexpr std::uint16_t kKind = 85;
+  static constexpr RecordKind kKind = RecordKind::kFlowGate;
 
   // The inspections until the next query.
   std::uint32_t remaining_count = 0;
@@ -183,7 +184,7 @@ struct ObservedRatio {
 // On a station with a counter or a completion bit. The kind 72 is its
 // counterpart of model version 3, which nothing reads.
 struct LineRecord {
-  static constexpr std::uint16_t kKind = 78;
+  static constexpr RecordKind kKind = RecordKind::kLine;
 
   // Of the last survey.
   Time time = kMinTime;
@@ -221,7 +222,7 @@ struct LineRecord {
 // Beside a LineRecord, for an object of the line that differs from the plant
 // file or has been disturbed since the last survey. The key is that object.
 struct LineMemberRecord {
-  static constexpr std::uint16_t kKind = 79;
+  static constexpr RecordKind kKind = RecordKind::kLineMember;
 
   Distribution process_time;
   std::uint32_t capacity = 0;
@@ -233,7 +234,7 @@ struct LineMemberRecord {
 // On a station with a counter, for an object before or behind it that a change
 // has affected. The key is that object.
 struct LineNeighborRecord {
-  static constexpr std::uint16_t kKind = 82;
+  static constexpr RecordKind kKind = RecordKind::kLineNeighbor;
 
   LineMemberRecord current;
   // Since the last survey.
@@ -244,14 +245,14 @@ struct LineNeighborRecord {
 // object or device before or behind it, which is the key. With its own index as
 // the key, the LineNeighbors::down_share of its last survey.
 struct NeighborDownShareRecord {
-  static constexpr std::uint16_t kKind = 86;
+  static constexpr RecordKind kKind = RecordKind::kNeighborDownShare;
 
   double share = 0;
 };
 
 // On an object with the flag kIsInLine.
 struct LineMembershipRecord {
-  static constexpr std::uint16_t kKind = 80;
+  static constexpr RecordKind kKind = RecordKind::kLineMembership;
 
   ObjectIndex counter = 0;
   // What it has last told the counter.

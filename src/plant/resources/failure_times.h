@@ -5,13 +5,14 @@
 
 #include <optional>
 
+#include "plant/state/record_kind.h"
 #include "plant/state/step.h"
 
 namespace twinwarp::plant {
 
 // Absent while it would have its default values.
 struct FailureAgeRecord {
-  static constexpr std::uint16_t kKind = 74;
+  static constexpr RecordKind kKind = RecordKind::kFailureAge;
 
   // The result of get_exposure_clock at the last failure.
   Duration exposure_clock = 0;
@@ -24,7 +25,7 @@ struct FailureAgeRecord {
 
 // From the first reading of a `fault` or `running` sensor, which is the key.
 struct FaultSignalRecord {
-  static constexpr std::uint16_t kKind = 75;
+  static constexpr RecordKind kKind = RecordKind::kFaultSignal;
 
   // Whether its last reading had good quality.
   std::uint64_t is_good = 0;

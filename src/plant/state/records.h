@@ -1,9 +1,8 @@
 #pragma once
 
 // The optional parts of an object's state. Each has a key, which is 0 unless
-// the comment says otherwise, and a size that is a multiple of 8. The values of
-// kKind are part of the stored format: 10, 14, 15, 23 and 30 are those of
-// earlier model versions. See also plant/tracking/tracking_records.h.
+// the comment says otherwise, and a size that is a multiple of 8. See also
+// plant/tracking/tracking_records.h.
 
 #include <array>
 #include <cstdint>
@@ -11,12 +10,13 @@
 #include <string_view>
 #include <tuple>
 
+#include "plant/state/record_kind.h"
 #include "plant/state/state.h"
 
 namespace twinwarp::plant {
 
 struct TotalsRecord {
-  static constexpr std::uint16_t kKind = 1;
+  static constexpr RecordKind kKind = RecordKind::kTotals;
 
   // These count components too.
   std::uint64_t entered_units = 0;
@@ -32,7 +32,7 @@ struct TotalsRecord {
 };
 
 struct StoppageRecord {
-  static constexpr std::uint16_t kKind = 2;
+  static constexpr RecordKind kKind = RecordKind::kStoppage;
 
   // The ends of a planned stop and of a sampled failure.
   Time stop_until = kMinTime;
@@ -45,13 +45,13 @@ struct StoppageRecord {
 
 // A fault, or an analog value out of range. The key is the sensor.
 struct ActiveSensorRecord {
-  static constexpr std::uint16_t kKind = 3;
+  static constexpr RecordKind kKind = RecordKind::kActiveSensor;
 
   Time since = 0;
 };
 
 struct OverrideRecord {
-  static constexpr std::uint16_t kKind = 4;
+  static constexpr RecordKind kKind = RecordKind::kOverride;
 
   Parameters parameters;
 };
@@ -59,21 +59,21 @@ struct OverrideRecord {
 // Overrides one weight of a source's mix. The key is the variant, or
 // kColorKeyBase plus the color.
 struct WeightRecord {
-  static constexpr std::uint16_t kKind = 5;
+  static constexpr RecordKind kKind = RecordKind::kWeight;
   static constexpr std::uint32_t kColorKeyBase = 256;
 
   double weight = 0;
 };
 
 struct ShiftRecord {
-  static constexpr std::uint16_t kKind = 6;
+  static constexpr RecordKind kKind = RecordKind::kShift;
 
   // When the one valid shift event is due.
   Time timer_time = kMaxTime;
 };
 
 struct SetupRecord {
-  static constexpr std::uint16_t kKind = 7;
+  static constexpr RecordKind kKind = RecordKind::kSetup;
 
   // The value of Core::work_clock at which the changeover ends.
   Duration end_clock = 0;
@@ -82,7 +82,7 @@ struct SetupRecord {
 };
 
 struct BatchRecord {
-  static constexpr std::uint16_t kKind = 8;
+  static constexpr RecordKind kKind = RecordKind::kBatch;
 
   std::uint32_t color = kNoIndex;
   std::uint32_t released_count = 0;
@@ -90,13 +90,13 @@ struct BatchRecord {
 
 // A component that waits in an assembly. The key is the input.
 struct ComponentRecord {
-  static constexpr std::uint16_t kKind = 9;
+  static constexpr RecordKind kKind = RecordKind::kComponent;
 
   Slot slot{};
 };
 
 struct WatchRecord {
-  static constexpr std::uint16_t kKind = 12;
+  static constexpr RecordKind kKind = RecordKind::kWatch;
 
   PartId id;
   Time departure_time = kMaxTime;
@@ -104,21 +104,21 @@ struct WatchRecord {
 
 // On a pool, what it has lent. On a borrower, its unanswered requests.
 struct LoanRecord {
-  static constexpr std::uint16_t kKind = 17;
+  static constexpr RecordKind kKind = RecordKind::kLoan;
 
   std::uint64_t count = 0;
 };
 
 // A request queued at a pool.
 struct BorrowerRecord {
-  static constexpr std::uint16_t kKind = 18;
+  static constexpr RecordKind kKind = RecordKind::kBorrower;
 
   std::uint64_t object = 0;
 };
 
 // The key is the vehicle. A vehicle without a record is idle and charged.
 struct VehicleRecord {
-  static constexpr std::uint16_t kKind = 19;
+  static constexpr RecordKind kKind = RecordKind::kVehicle;
 
   // Since the last charge.
   Duration driving_time = 0;
@@ -130,7 +130,7 @@ struct VehicleRecord {
 
 // Turns a spare into an object of `type`; see model/version2/spares.h.
 struct InsertionRecord {
-  static constexpr std::uint16_t kKind = 20;
+  static constexpr RecordKind kKind = RecordKind::kInsertion;
 
   Link input;
   Link output;
@@ -144,33 +144,33 @@ struct InsertionRecord {
 
 // Replaces an output or an input, whose index is the key.
 struct OutputRecord {
-  static constexpr std::uint16_t kKind = 21;
+  static constexpr RecordKind kKind = RecordKind::kOutput;
 
   Link link;
 };
 struct InputRecord {
-  static constexpr std::uint16_t kKind = 22;
+  static constexpr RecordKind kKind = RecordKind::kInput;
 
   Link link;
 };
 
 // See plant/flow/transfer_time.h. The key is the transfer.
 struct TransferTimeRecord {
-  static constexpr std::uint16_t kKind = 131;
+  static constexpr RecordKind kKind = RecordKind::kTransferTime;
 
   Duration travel_time = 0;
 };
 
 // Marks the output whose index is the key: its receiver has been removed.
 struct ClosedOutputRecord {
-  static constexpr std::uint16_t kKind = 24;
+  static constexpr RecordKind kKind = RecordKind::kClosedOutput;
 
   std::uint64_t reserved = 0;
 };
 
 // Marks an oven whose default reservation follows from changed capacities.
 struct ExitCapacityRecord {
-  static constexpr std::uint16_t kKind = 140;
+  static constexpr RecordKind kKind = RecordKind::kExitCapacity;
 
   static constexpr std::uint32_t kDeclaredCapacity = 0xffffffff;
 
@@ -181,7 +181,7 @@ struct ExitCapacityRecord {
 
 // How many of a transfer's credits exceed its capacity, as its sender knows.
 struct WithheldCreditsRecord {
-  static constexpr std::uint16_t kKind = 141;
+  static constexpr RecordKind kKind = RecordKind::kWithheldCredits;
 
   std::uint32_t count = 0;
   std::uint32_t reserved = 0;
@@ -189,7 +189,7 @@ struct WithheldCreditsRecord {
 
 // Defines a sensor slot. The key is the sensor.
 struct AddedSensorRecord {
-  static constexpr std::uint16_t kKind = 25;
+  static constexpr RecordKind kKind = RecordKind::kAddedSensor;
 
   double min = -std::numeric_limits<double>::infinity();
   double max = std::numeric_limits<double>::infinity();
@@ -200,7 +200,7 @@ struct AddedSensorRecord {
 
 // Marks the sensor that is the key.
 struct RemovedSensorRecord {
-  static constexpr std::uint16_t kKind = 26;
+  static constexpr RecordKind kKind = RecordKind::kRemovedSensor;
 
   std::uint64_t reserved = 0;
 };
@@ -208,7 +208,7 @@ struct RemovedSensorRecord {
 // The parts that had their first inspection, or their first failure, here: of
 // the whole plant, and since they entered the area.
 struct YieldRecord {
-  static constexpr std::uint16_t kKind = 27;
+  static constexpr RecordKind kKind = RecordKind::kYield;
 
   std::int64_t plant_inspected_count = 0;
   std::int64_t plant_failed_count = 0;
@@ -219,7 +219,7 @@ struct YieldRecord {
 // The sum of the ideal cycle times of a station's first `job_count` jobs. Later
 // jobs have the current cycle time.
 struct IdealTimeRecord {
-  static constexpr std::uint16_t kKind = 28;
+  static constexpr RecordKind kKind = RecordKind::kIdealTime;
 
   Duration ideal_time = 0;
   std::uint64_t job_count = 0;
@@ -228,7 +228,7 @@ struct IdealTimeRecord {
 // The ideal cycle time of the job that follows those of the IdealTimeRecord, if
 // it began before a change.
 struct StartedJobRecord {
-  static constexpr std::uint16_t kKind = 170;
+  static constexpr RecordKind kKind = RecordKind::kStartedJob;
 
   Duration cycle_time = 0;
 };
@@ -236,14 +236,14 @@ struct StartedJobRecord {
 // On a station: the kSlowed and kMarksRework bits of the device that is the
 // key.
 struct DeviceAlarmRecord {
-  static constexpr std::uint16_t kKind = 171;
+  static constexpr RecordKind kKind = RecordKind::kDeviceAlarm;
 
   std::uint64_t conditions = 0;
 };
 
 // See plant/flow/transfer_pauses.h.
 struct TransferPauseRecord {
-  static constexpr std::uint16_t kKind = 172;
+  static constexpr RecordKind kKind = RecordKind::kTransferPause;
 
   Time begin = 0;
   Time end = kMaxTime;
@@ -252,7 +252,7 @@ struct TransferPauseRecord {
 // On a buffer without slots: the part of the last request. The key is the
 // input.
 struct RequestedPartRecord {
-  static constexpr std::uint16_t kKind = 173;
+  static constexpr RecordKind kKind = RecordKind::kRequestedPart;
 
   std::uint32_t variant = 0;
   std::uint32_t color = 0;
@@ -261,14 +261,14 @@ struct RequestedPartRecord {
 // The repaired bodies that have left by
 // ObjectDefinition::repeated_exit_outputs.
 struct RepeatedExitRecord {
-  static constexpr std::uint16_t kKind = 180;
+  static constexpr RecordKind kKind = RecordKind::kRepeatedExit;
 
   std::int64_t count = 0;
 };
 
 // See plant/flow/transit_time.h. All are totals at the last arrival.
 struct TransitTimeRecord {
-  static constexpr std::uint16_t kKind = 181;
+  static constexpr RecordKind kKind = RecordKind::kTransitTime;
 
   // The time of Activity::kStarved.
   Duration starved_time = 0;
@@ -280,7 +280,7 @@ struct TransitTimeRecord {
 
 // When the last of the parts that have entered a live transfer arrives.
 struct ExpectedArrivalRecord {
-  static constexpr std::uint16_t kKind = 84;
+  static constexpr RecordKind kKind = RecordKind::kExpectedArrival;
 
   Time time = kMinTime;
   // Those of them that are still in transit.
@@ -290,7 +290,7 @@ struct ExpectedArrivalRecord {
 // On a paused object with Routing::kPercentage: the output of its first part.
 // Deadlock detection has no seed to sample it with.
 struct SelectedOutputRecord {
-  static constexpr std::uint16_t kKind = 182;
+  static constexpr RecordKind kKind = RecordKind::kSelectedOutput;
 
   std::uint64_t output = 0;
 };
@@ -298,7 +298,7 @@ struct SelectedOutputRecord {
 // On a buffer without slots: a kRevoke that awaits the credits which the buffer
 // has passed on. The key is the output.
 struct DeferredRevocationRecord {
-  static constexpr std::uint16_t kKind = 183;
+  static constexpr RecordKind kKind = RecordKind::kDeferredRevocation;
 
   std::uint64_t reserved = 0;
 };
@@ -307,14 +307,14 @@ struct DeferredRevocationRecord {
 // has joined. Evidence can put a job before its component, or after. The key is
 // the input.
 struct ComponentDebtRecord {
-  static constexpr std::uint16_t kKind = 29;
+  static constexpr RecordKind kKind = RecordKind::kComponentDebt;
 
   std::int64_t count = 0;
 };
 
 // The parts that left by outputs which only earlier revisions have.
 struct FormerOutputsRecord {
-  static constexpr std::uint16_t kKind = 100;
+  static constexpr RecordKind kKind = RecordKind::kFormerOutputs;
 
   std::uint64_t sent_count = 0;
 };
@@ -322,7 +322,7 @@ struct FormerOutputsRecord {
 // An event that a migration could not send, because it sees only one LP. The
 // key is the receiver. MessageKind::kResumption sends it.
 struct DeferredEventRecord {
-  static constexpr std::uint16_t kKind = 101;
+  static constexpr RecordKind kKind = RecordKind::kDeferredEvent;
 
   Time time = 0;
   Payload payload;
@@ -330,7 +330,7 @@ struct DeferredEventRecord {
 
 // On a device: the Activity that its station gives it.
 struct StationActivityRecord {
-  static constexpr std::uint16_t kKind = 54;
+  static constexpr RecordKind kKind = RecordKind::kStationActivity;
 
   Activity activity = Activity::kStarved;
   std::array<std::uint8_t, 7> reserved{};
@@ -374,7 +374,7 @@ struct Order {
 
 // The orders of a source before model version 4.
 struct OrderBlockRecord {
-  static constexpr std::uint16_t kKind = 90;
+  static constexpr RecordKind kKind = RecordKind::kOrderBlock;
 
   // The first fields of Order.
   struct Entry {
@@ -392,7 +392,7 @@ struct OrderBlockRecord {
 // On a source; see plant/orders/order_table.h. The array records with its
 // `capacity` entries follow it directly.
 struct OrderTableRecord {
-  static constexpr std::uint16_t kKind = 120;
+  static constexpr RecordKind kKind = RecordKind::kOrderTable;
 
   // A power of two.
   std::uint32_t capacity = 0;
@@ -401,7 +401,7 @@ struct OrderTableRecord {
   std::uint32_t reserved = 0;
 };
 struct OrderEntry {
-  static constexpr std::uint16_t kKind = 121;
+  static constexpr RecordKind kKind = RecordKind::kOrderEntry;
 
   Order order;
   // For each tree, the value of the inner node that has this entry's index.
@@ -411,28 +411,28 @@ struct OrderEntry {
 // On a source; see plant/orders/evicted_orders.h. The key is the position in a
 // ring of these hash tables, which use linear probing.
 struct OrderFingerprintRecord {
-  static constexpr std::uint16_t kKind = 93;
+  static constexpr RecordKind kKind = RecordKind::kOrderFingerprint;
   static constexpr std::size_t kCapacity = 4096;
 
   // 0 is an empty entry.
   std::array<std::uint64_t, kCapacity> fingerprints{};
 };
 struct OrderFingerprintCountRecord {
-  static constexpr std::uint16_t kKind = 94;
+  static constexpr RecordKind kKind = RecordKind::kOrderFingerprintCount;
 
   std::uint64_t added_count = 0;
 };
 
 // On a home object. The key is a source that has an order with an ID from here.
 struct OrderSourceRecord {
-  static constexpr std::uint16_t kKind = 91;
+  static constexpr RecordKind kKind = RecordKind::kOrderSource;
 
   std::uint64_t reserved = 0;
 };
 
 // The latest series of live bursts; see get_burst_pause.
 struct BurstRecord {
-  static constexpr std::uint16_t kKind = 124;
+  static constexpr RecordKind kKind = RecordKind::kBurst;
 
   // The value of Core::work_clock at which the last pause ends.
   Duration resume_clock = 0;
@@ -440,7 +440,7 @@ struct BurstRecord {
 };
 
 struct PitchRecord {
-  static constexpr std::uint16_t kKind = 92;
+  static constexpr RecordKind kKind = RecordKind::kPitch;
 
   // The value of Core::work_clock before which no part leaves.
   Duration release_clock = 0;
@@ -448,7 +448,7 @@ struct PitchRecord {
 
 // In a forecast whose OverrideRecord has plant/estimation's values.
 struct EstimatedRecord {
-  static constexpr std::uint16_t kKind = 73;
+  static constexpr RecordKind kKind = RecordKind::kEstimated;
 
   // The modeled cycle time, which stays the ideal one, over the estimated one.
   double ideal_share = 1;

@@ -17,6 +17,7 @@
 #include "kernel/snapshot.h"
 #include "plant/definition/definition.h"
 #include "plant/state/part_id.h"
+#include "plant/state/record_kind.h"
 
 namespace twinwarp::plant {
 
@@ -227,7 +228,7 @@ static_assert(std::has_unique_object_representations_v<Core> &&
 
 // Precedes each record.
 struct RecordHeader {
-  std::uint16_t kind = 0;
+  RecordKind kind = {};
   // Without this header.
   std::uint16_t size = 0;
   std::uint32_t key = 0;

@@ -7,13 +7,14 @@
 #include <cstdint>
 #include <string_view>
 
+#include "plant/state/record_kind.h"
 #include "plant/state/state.h"
 
 namespace twinwarp::plant {
 
 // Where a part is, kept by the home object of its ID.
 struct DirectoryRecord {
-  static constexpr std::uint16_t kKind = 11;
+  static constexpr RecordKind kKind = RecordKind::kDirectory;
 
   PartId id;
   // kNoObject while the ID is reserved for a reader that has sighted it.
@@ -51,7 +52,7 @@ inline constexpr std::array<std::string_view, 16> kDiscrepancyNames = {
 
 // The count and the last of the disagreements between sensors and the model.
 struct DiscrepancyRecord {
-  static constexpr std::uint16_t kKind = 13;
+  static constexpr RecordKind kKind = RecordKind::kDiscrepancy;
 
   std::uint64_t count = 0;
   Time time = 0;
@@ -62,7 +63,7 @@ struct DiscrepancyRecord {
 
 // The key is the sensor.
 struct OccupancyRecord {
-  static constexpr std::uint16_t kKind = 16;
+  static constexpr RecordKind kKind = RecordKind::kOccupancy;
 
   static constexpr std::uint32_t kNoCount = 0xffffffff;
 
@@ -73,7 +74,7 @@ struct OccupancyRecord {
 
 // The last stable value of a count sensor.
 struct LevelRecord {
-  static constexpr std::uint16_t kKind = 60;
+  static constexpr RecordKind kKind = RecordKind::kLevel;
 
   // Core::admitted_count when `difference` last changed its sign.
   std::uint64_t admitted_count = 0;
@@ -87,7 +88,7 @@ struct LevelRecord {
 // Exists if the first value of a count sensor differed from the model. The sums
 // cover the readings since Core::admitted_count was `admitted_count`.
 struct LevelBiasRecord {
-  static constexpr std::uint16_t kKind = 115;
+  static constexpr RecordKind kKind = RecordKind::kLevelBias;
 
   std::uint64_t admitted_count = 0;
   // Of the value minus the modeled parts.
@@ -97,14 +98,14 @@ struct LevelBiasRecord {
 
 // The object revokes its credits, and then adopts parts until it has `count`.
 struct MissingPartsRecord {
-  static constexpr std::uint16_t kKind = 63;
+  static constexpr RecordKind kKind = RecordKind::kMissingParts;
 
   std::uint64_t count = 0;
 };
 
 // Exists while a level's correction of more than kMaxBurstSize parts lasts.
 struct LevelCorrectionRecord {
-  static constexpr std::uint16_t kKind = 123;
+  static constexpr RecordKind kKind = RecordKind::kLevelCorrection;
 
   Time resume_time = kMinTime;
   // The parts that remain to be added, or if negative to be taken out.
@@ -113,7 +114,7 @@ struct LevelCorrectionRecord {
 
 // Exists once this object's reader has sighted an ID that a part had.
 struct SequenceRecord {
-  static constexpr std::uint16_t kKind = 61;
+  static constexpr RecordKind kKind = RecordKind::kSequence;
 
   // The sightings of other IDs since the last such one.
   std::uint32_t absent_id_count = 0;
@@ -124,7 +125,7 @@ struct SequenceRecord {
 // Initial parts that did not exist, and have been taken out of this gate's
 // section although their queue may have been before the previous counter.
 struct SurplusRecord {
-  static constexpr std::uint16_t kKind = 57;
+  static constexpr RecordKind kKind = RecordKind::kSurplus;
 
   std::uint32_t count = 0;
   // Those that have since been taken out there instead.
@@ -134,7 +135,7 @@ struct SurplusRecord {
 // On a sink: shipments that evidence has revoked. As many parts leave as
 // withdrawn, so that each body counts as one job.
 struct RecallRecord {
-  static constexpr std::uint16_t kKind = 62;
+  static constexpr RecordKind kKind = RecordKind::kRecall;
 
   std::uint64_t count = 0;
 };
@@ -160,7 +161,7 @@ inline constexpr std::array<std::string_view, 4> kGateStatusNames = {
 
 // Exists from the first reading of the sensor on.
 struct GateRecord {
-  static constexpr std::uint16_t kKind = 31;
+  static constexpr RecordKind kKind = RecordKind::kGate;
 
   // Negative while evidence waits for parts.
   std::int64_t get_debt() const {
@@ -206,7 +207,7 @@ struct GateRecord {
 
 // See plant/tracking/report_rate.h. The key is the GateKind.
 struct ReportRateRecord {
-  static constexpr std::uint16_t kKind = 122;
+  static constexpr RecordKind kKind = RecordKind::kReportRate;
 
   // The end of the time that the reported parts so far are charged with.
   Time end_time = kMinTime;
@@ -214,7 +215,7 @@ struct ReportRateRecord {
 
 // Exists from a reset or a jump of the counter until its next change.
 struct FormerCountRecord {
-  static constexpr std::uint16_t kKind = 48;
+  static constexpr RecordKind kKind = RecordKind::kFormerCount;
 
   // The last sample before the discontinuity.
   double value = 0;
@@ -226,7 +227,7 @@ struct FormerCountRecord {
 // Of a counter that has reported several jobs at once, or whose next counter
 // has adopted parts of a presumed initial queue. Those may be the same parts.
 struct CounterLagRecord {
-  static constexpr std::uint16_t kKind = 116;
+  static constexpr RecordKind kKind = RecordKind::kCounterLag;
 
   // The last increase by several jobs, and how many of them it reported late
   // without a matching adoption.
@@ -240,7 +241,7 @@ struct CounterLagRecord {
 
 // Of a counter that is faster than its model.
 struct CounterSpeedRecord {
-  static constexpr std::uint16_t kKind = 83;
+  static constexpr RecordKind kKind = RecordKind::kCounterSpeed;
 
   // The moving average of its increase in one modeled cycle.
   double speed_factor = 1;
@@ -250,7 +251,7 @@ struct CounterSpeedRecord {
 // key is the GateKind. A counter has only `end_count`, and in `missing_count`
 // the counts that it has skipped until `offset_sighting_count`.
 struct OutageRecord {
-  static constexpr std::uint16_t kKind = 49;
+  static constexpr RecordKind kKind = RecordKind::kOutage;
 
   // The GateRecord::sensor_count from which the outage explains no discrepancy.
   std::int64_t end_count = 0;
@@ -282,7 +283,7 @@ struct OutageRecord {
 // The parts that left by an output, which is the key, and did not exist. Totals
 // only rise, so later departures make up for them; see count_departures.
 struct WithdrawnJobsRecord {
-  static constexpr std::uint16_t kKind = 58;
+  static constexpr RecordKind kKind = RecordKind::kWithdrawnJobs;
 
   std::int64_t count = 0;
   // The departures that had been counted when `count` last changed.
@@ -291,14 +292,14 @@ struct WithdrawnJobsRecord {
 
 // Exists from when evidence first waits for other sensors until none is left.
 struct ToleranceRecord {
-  static constexpr std::uint16_t kKind = 50;
+  static constexpr RecordKind kKind = RecordKind::kTolerance;
 
   Time start_time = kMaxTime;
 };
 
 // Exists while a gate's silence needs a cause; see plant/tracking/statuses.h.
 struct SilenceRecord {
-  static constexpr std::uint16_t kKind = 51;
+  static constexpr RecordKind kKind = RecordKind::kSilence;
 
   Time next_probe_time = kMinTime;
   Activity cause = Activity::kDown;
@@ -307,7 +308,7 @@ struct SilenceRecord {
 
 // Evidence has ended jobs of this station outside its calendar.
 struct OvertimeRecord {
-  static constexpr std::uint16_t kKind = 52;
+  static constexpr RecordKind kKind = RecordKind::kOvertime;
 
   // The station counts as working until then, one cycle for each job.
   Time work_end_time = kMinTime;
@@ -315,7 +316,7 @@ struct OvertimeRecord {
 
 // Evidence has ended a job whose part the model had supplied too late.
 struct SkippedWorkRecord {
-  static constexpr std::uint16_t kKind = 112;
+  static constexpr RecordKind kKind = RecordKind::kSkippedWork;
 
   // Until then the station counts as working instead of starved.
   Time work_end_time = kMinTime;
@@ -323,7 +324,7 @@ struct SkippedWorkRecord {
 
 // A part that has passed this object's reader and has not been sighted.
 struct PassageRecord {
-  static constexpr std::uint16_t kKind = 32;
+  static constexpr RecordKind kKind = RecordKind::kPassage;
 
   PartId id;
   // Whether it passed while the gate was closed.
@@ -332,7 +333,7 @@ struct PassageRecord {
 
 // An ID that this object's reader expected, and that others have overtaken.
 struct OvertakenRecord {
-  static constexpr std::uint16_t kKind = 45;
+  static constexpr RecordKind kKind = RecordKind::kOvertaken;
 
   PartId id;
   // GateRecord::sensor_count when that first happened.
@@ -341,7 +342,7 @@ struct OvertakenRecord {
 
 // With Section::is_sampled_by_split: one of this reader's latest IDs.
 struct SightedIdRecord {
-  static constexpr std::uint16_t kKind = 114;
+  static constexpr RecordKind kKind = RecordKind::kSightedId;
 
   PartId id;
 };
@@ -349,7 +350,7 @@ struct SightedIdRecord {
 // The overtaken bodies that no possible duplicate explains, minus those that
 // one does.
 struct MissedReadRecord {
-  static constexpr std::uint16_t kKind = 59;
+  static constexpr RecordKind kKind = RecordKind::kMissedRead;
 
   std::int64_t count = 0;
 };
@@ -386,7 +387,7 @@ constexpr bool has_reserved_id(SightingStage stage) {
 
 // A reading that has not been matched with a part yet. The oldest is first.
 struct SightingRecord {
-  static constexpr std::uint16_t kKind = 33;
+  static constexpr RecordKind kKind = RecordKind::kSighting;
 
   PartId id;
   ObjectIndex holder = kNoObject;
@@ -401,7 +402,7 @@ inline constexpr std::size_t kMaxSightingCount = 256;
 
 // See plant/tracking/sighting_queue.h. The oldest is first.
 struct SightingPageRecord {
-  static constexpr std::uint16_t kKind = 125;
+  static constexpr RecordKind kKind = RecordKind::kSightingPage;
 
   Time due_time = 0;
   std::uint64_t id_count = 0;
@@ -455,7 +456,7 @@ struct PullLimit {
 
 // This object's step in the search that reached it last.
 struct SearchRecord {
-  static constexpr std::uint16_t kKind = 34;
+  static constexpr RecordKind kKind = RecordKind::kSearch;
 
   SearchArgument argument;
   Time time = kMinTime;
@@ -485,14 +486,14 @@ struct SearchRecord {
 
 // When a push last found a slot here.
 struct PushRecord {
-  static constexpr std::uint16_t kKind = 46;
+  static constexpr RecordKind kKind = RecordKind::kPush;
 
   Time time = kMinTime;
 };
 
 // The progress of a gate's object with its oldest unmatched evidence.
 struct AttemptRecord {
-  static constexpr std::uint16_t kKind = 35;
+  static constexpr RecordKind kKind = RecordKind::kAttempt;
 
   // No search or claim starts before this time.
   Time retry_time = kMinTime;
@@ -511,21 +512,21 @@ struct AttemptRecord {
 // Marks a closed gate on which this object depends (GateDependent). The key is
 // the gate's object.
 struct ClosedGateRecord {
-  static constexpr std::uint16_t kKind = 36;
+  static constexpr RecordKind kKind = RecordKind::kClosedGate;
 
   std::uint64_t output = kNoIndex;
 };
 
 // On a reader that has reported a free slot; see plant/tracking/splits.h.
 struct VacancyReportRecord {
-  static constexpr std::uint16_t kKind = 110;
+  static constexpr RecordKind kKind = RecordKind::kVacancyReport;
 
   std::uint64_t reserved = 0;
 };
 
 // On a split that has received that report. The key is the reader's object.
 struct VacantReaderRecord {
-  static constexpr std::uint16_t kKind = 111;
+  static constexpr RecordKind kKind = RecordKind::kVacantReader;
 
   // If no sighting pulls a part that has waited this long, the reader's branch
   // counts as stopped until one does.
@@ -538,7 +539,7 @@ struct VacantReaderRecord {
 // On a split: when the gate behind an output, which is the key, reported a part
 // after it had been idle.
 struct IdleBranchRecord {
-  static constexpr std::uint16_t kKind = 113;
+  static constexpr RecordKind kKind = RecordKind::kIdleBranch;
 
   Time time = kMinTime;
 };
@@ -557,7 +558,7 @@ struct Identity {
 // On a transfer: the current identity of the part in a pending event. From
 // model version 4 on, the key is that of encode_transit_key.
 struct InTransitRecord {
-  static constexpr std::uint16_t kKind = 37;
+  static constexpr RecordKind kKind = RecordKind::kInTransit;
 
   // The ID and the send time of the event.
   PartId sent_id;
@@ -567,14 +568,14 @@ struct InTransitRecord {
 
 // On a reader, between its MessageKind::kOffer and the reply.
 struct OfferedIdRecord {
-  static constexpr std::uint16_t kKind = 44;
+  static constexpr RecordKind kKind = RecordKind::kOfferedId;
 
   PartId id;
 };
 
 // Holds a MessageKind::kOffer until its kClaim. The key is the sender.
 struct OfferRecord {
-  static constexpr std::uint16_t kKind = 38;
+  static constexpr RecordKind kKind = RecordKind::kOffer;
 
   Identity identity;
 };
@@ -594,7 +595,7 @@ inline constexpr std::array<std::string_view, 6> kDepartureReasonNames = {
 
 // On the home object of an ID that has left the plant. The oldest is first.
 struct DepartureRecord {
-  static constexpr std::uint16_t kKind = 39;
+  static constexpr RecordKind kKind = RecordKind::kDeparture;
 
   PartId id;
   Time time = 0;
@@ -605,13 +606,13 @@ struct DepartureRecord {
 // The time of the last DepartureRecord that this object has erased. Its state
 // at that time has that record and those before it.
 struct EvictionRecord {
-  static constexpr std::uint16_t kKind = 40;
+  static constexpr RecordKind kKind = RecordKind::kEviction;
 
   Time time = kMinTime;
 };
 
 struct VerdictRecord {
-  static constexpr std::uint16_t kKind = 41;
+  static constexpr RecordKind kKind = RecordKind::kVerdict;
 
   Time reading_time = kMinTime;
   // Reported, and not yet given to a part.
@@ -626,7 +627,7 @@ struct VerdictRecord {
 
 // On an inspection with a closed gate.
 struct VerdictTimingRecord {
-  static constexpr std::uint16_t kKind = 53;
+  static constexpr RecordKind kKind = RecordKind::kVerdictTiming;
 
   Time job_end_time = kMinTime;
   // The finished part waits for its verdict until then.
@@ -638,14 +639,14 @@ struct VerdictTimingRecord {
 // The parts that left the plant here because they could not move. They are
 // included in the WithdrawalRecord, or before model version 3 in the scrap.
 struct UnaccountedRecord {
-  static constexpr std::uint16_t kKind = 42;
+  static constexpr RecordKind kKind = RecordKind::kUnaccounted;
 
   std::uint64_t count = 0;
 };
 
 // The parts that left the plant here because only the model had supplied them.
 struct WithdrawalRecord {
-  static constexpr std::uint16_t kKind = 47;
+  static constexpr RecordKind kKind = RecordKind::kWithdrawal;
 
   // With their components.
   std::uint64_t unit_count = 0;
@@ -653,7 +654,7 @@ struct WithdrawalRecord {
 
 // The latest series of discrepancies in the number of parts.
 struct DiscrepancySeriesRecord {
-  static constexpr std::uint16_t kKind = 43;
+  static constexpr RecordKind kKind = RecordKind::kDiscrepancySeries;
 
   Time first_time = kMinTime;
   Time last_time = kMinTime;

@@ -18,6 +18,7 @@ from support.stored_cluster import (
     KILLED_CLUSTER,
     KILLED_CLUSTER_2,
     KILLED_CLUSTER_3,
+    KILLED_CLUSTER_4,
     SECOND,
     open_cluster,
     read_answer,
@@ -27,8 +28,13 @@ from support.stored_cluster import (
 )
 
 STOPPED_CLUSTER = REPOSITORY / "tests/data/stored-cluster.tar.xz"
-ARCHIVES = {1: KILLED_CLUSTER, 2: KILLED_CLUSTER_2, 3: KILLED_CLUSTER_3}
-RELEASES = {1: "0.1.0", 2: "af517d9", 3: "37eeff9"}
+ARCHIVES = {
+    1: KILLED_CLUSTER,
+    2: KILLED_CLUSTER_2,
+    3: KILLED_CLUSTER_3,
+    4: KILLED_CLUSTER_4,
+}
+RELEASES = {1: "0.1.0", 2: "af517d9", 3: "37eeff9", 4: "7ffd00f"}
 only_version_1 = pytest.mark.parametrize("archive", [1], indirect=True)
 
 
@@ -286,7 +292,7 @@ def test_extended_backup_restores_both_versions(upgraded, archive, tmp_path):
     original, record = upgraded
     backup = original.directory.parent / "backup"
     run_twinwarp("backup", "--url", original.url, "--output", backup)
-    assert json.loads((backup / "manifest.json").read_text())["format_version"] == 4
+    assert json.loads((backup / "manifest.json").read_text())["format_version"] == 5
     with open_cluster(archive, tmp_path) as (cluster, _):
         restore_nodes(cluster, backup)
         start_nodes(cluster)
