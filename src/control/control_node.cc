@@ -57,21 +57,21 @@ ControlNode::ControlNode(const NodeContext& context, const ClusterView& view,
         const absl::Status status = coordinator_->get_fences().check_fence(
             request.fence(), "the plant");
         if (!status.ok()) return reply(status);
-        reply(coordinator_->request_switch(peer.index, request));
+        send_confirmed_reply(coordinator_->request_switch(peer.index, request),
+                             reply);
       });
   context.messenger.register_service<pb::StatusRequest, pb::ClusterStatus>(
       [this](Peer, pb::StatusRequest&,
              const Callback<pb::ClusterStatus>& reply) {
-        if (!coordinator_ || !coordinator_->is_elected()) {
-          return reply(get_role_error());
-        }
-        reply(coordinator_->get_status());
+        if (!is_elected()) return reply(get_role_error());
+        send_confirmed_reply<pb::ClusterStatus>(coordinator_->get_status(),
+                                                reply);
       });
   context.messenger
       .register_service<pb::DeclarationDraftRequest, pb::DeclareLostRequest>(
           [this](Peer, pb::DeclarationDraftRequest& request,
                  const Callback<pb::DeclareLostRequest>& reply) {
-            reply(draft_declaration(request.node()));
+            confirm_refusals(reply)(draft_declaration(request.node()));
           });
   context.messenger.register_service<pb::DeclareLostRequest, pb::LostNode>(
       [this](Peer, pb::DeclareLostRequest& request,
@@ -141,7 +141,29 @@ void ControlNode::register_command(Serve serve) {
         const absl::Status status = coordinator_->get_fences().admit_command(
             request.fence(), describe_command_subject(request));
         if (!status.ok()) return reply(status);
-        serve(request, std::move(reply));
+        serve(request, confirm_refusals(std::move(reply)));
+      });
+}
+
+template <typename Reply>
+Callback<Reply> ControlNode::confirm_refusals(Callback<Reply> reply) {
+  return [this, reply = std::move(reply)](absl::StatusOr<Reply> result) {
+    if (result.ok()) return reply(std::move(result));
+    send_confirmed_reply(std::move(result), reply);
+  };
+}
+
+template <typename Reply>
+void ControlNode::send_confirmed_reply(absl::StatusOr<Reply> result,
+                                       const Callback<Reply>& reply) {
+  // These errors assert nothing, and the caller retries.
+  if (absl::IsUnavailable(result.status()) || absl::IsAborted(result.status()))
+    return reply(std::move(result));
+  unconfirmed_replies_.emplace_back(reply);
+  coordinator_->confirm_leadership(
+      [this, reply, result = std::move(result)]() mutable {
+        unconfirmed_replies_.pop_front();
+        reply(std::move(result));
       });
 }
 
@@ -186,7 +208,8 @@ void ControlNode::handle_declaration(const pb::DeclareLostRequest& request,
   absl::Status admission = coordinator_->find_declared_disk(request).status();
   admission.Update(coordinator_->get_fences().check_fence(
       request.fence(), fmt::format("the loss of node {}", request.node())));
-  if (!admission.ok()) return reply(admission);
+  if (!admission.ok())
+    return send_confirmed_reply<pb::LostNode>(admission, reply);
   // The sender may have taken its own isolation for that of the node.
   check_node_absent(
       context_, request.node(),
@@ -240,6 +263,8 @@ void ControlNode::end_epoch() {
       context_.messenger.send_message(voter, pb::Resignation());
     }
   }
+  for (const StatusCallback& fail : std::exchange(unconfirmed_replies_, {}))
+    fail(get_role_error());
   coordinator_.reset();
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <memory>
 
 #include "commit/read_meter.h"
@@ -30,6 +31,15 @@ class ControlNode {
   // Likewise, if the FenceTable admits the request.
   template <typename Request, typename Reply, typename Serve>
   void register_command(Serve serve);
+  // Sends `result`, which was computed from the coordinator's state, once a
+  // quorum has confirmed that this state is chosen and no later ballot exists.
+  template <typename Reply>
+  void send_confirmed_reply(absl::StatusOr<Reply> result,
+                            const Callback<Reply>& reply);
+  // Applies send_confirmed_reply to the errors of a command, whose success a
+  // write to the register confirms.
+  template <typename Reply>
+  Callback<Reply> confirm_refusals(Callback<Reply> reply);
   bool is_coordinating() const;
   pb::BallotReply create_ballot_reply(NodeIndex reader,
                                       std::uint32_t read_count);
@@ -47,6 +57,8 @@ class ControlNode {
   Voter voter_;
   CoordinatorState state_;
   std::unique_ptr<Coordinator> coordinator_;
+  // In the order of their confirmations. The end of the epoch fails them.
+  std::deque<StatusCallback> unconfirmed_replies_;
   ReadMeter read_meter_{context_};
   Time next_election_time_ = 0;
 };

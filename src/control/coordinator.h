@@ -1,9 +1,11 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <set>
 #include <string>
+#include <utility>
 
 #include "cluster/node_context.h"
 #include "commit/commit_driver.h"
@@ -80,6 +82,9 @@ class Coordinator {
   }
   bool is_elected() const { return machine_.get_phase() != Phase::kElecting; }
   // These require is_elected().
+  void confirm_leadership(std::function<void()> done) {
+    proposer_.confirm_leadership(std::move(done));
+  }
   // Returns `node` with its current disk.
   absl::StatusOr<pb::LostNode> find_disk(NodeIndex node) const;
   // Fails unless `request` names the current disk of its node.
