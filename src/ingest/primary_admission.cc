@@ -3,11 +3,11 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <numeric>
 #include <utility>
 
 #include "flow/flow_controller.h"
 #include "history/codec.h"
+#include "ingest/device_deaths.h"
 #include "placement/placement.h"
 #include "replication/disk_health.h"
 
@@ -121,8 +121,17 @@ void PrimaryAdmission::decide_request(Request pending) {
   if (request.watermark && !view_.flow) {
     grants_.record_watermark(request.source, *request.watermark);
   }
-  std::vector<std::size_t> positions(reading_count);
-  std::iota(positions.begin(), positions.end(), 0);
+  const std::vector<bool> is_superseded = resolve_device_deaths(
+      request.readings, std::bind_front(&PrimaryAdmission::get_tail, this));
+  std::vector<std::size_t> positions;
+  positions.reserve(reading_count);
+  for (std::size_t position = 0; position < reading_count; ++position) {
+    if (is_superseded[position]) {
+      request.admissions[position] = Admission::kDuplicate;
+    } else {
+      positions.push_back(position);
+    }
+  }
   decide_readings(id, positions);
   // The reply to a revocation implies such a notice.
   if (const auto entry = requests_.find(id);
