@@ -22,14 +22,13 @@ constexpr std::uint16_t kMaxPendingVerdictCount = 16;
 
 // Returns whether `verdict` is for another inspection than the last reading.
 bool update_verdict_record(Step& step, const SensorDefinition& sensor,
-                           Verdict verdict) {
+                           const Reading& reading, Verdict verdict) {
   const Duration cycle_time = step.get_parameters().process_time.mean;
   auto& record = step.upsert_record<VerdictRecord>();
   const Time last_time = std::exchange(record.reading_time, step.get_time());
   if (std::exchange(record.last_verdict, verdict) != verdict) return true;
   if (verdict == Verdict::kNone) return false;
-  record.is_level |=
-      is_repeated_sample(step.get_time() - last_time, cycle_time);
+  record.is_level |= is_repeated_sample(reading, last_time, cycle_time);
   return sensor.mode == SignalMode::kEvent ||
          (sensor.mode == SignalMode::kAutomatic && !record.is_level);
 }
@@ -48,14 +47,15 @@ void update_verdict_timing(Step& step) {
                                .delay = is_late ? delay : 0};
 }
 
-// `verdict` is kNone for bad quality.
 void apply_verdict(Step& step, const SensorDefinition& sensor,
-                   Verdict verdict) {
+                   const Reading& reading) {
+  // kNone for bad quality.
+  const Verdict verdict = parse_verdict(reading.value);
   step.set_tracking_flag(kIsTracked, true);
   const Verdict previous =
       step.get_view().copy_record<VerdictRecord>().last_verdict;
   const bool was_sampling = previous == Verdict::kNone;
-  if (!update_verdict_record(step, sensor, verdict) ||
+  if (!update_verdict_record(step, sensor, reading, verdict) ||
       verdict == Verdict::kNone) {
     return;
   }
@@ -144,7 +144,7 @@ bool apply_reading(Step& step, const Reading& reading) {
       apply_occupancy(step, reading.sensor, value);
       break;
     case SensorKind::kVerdict:
-      apply_verdict(step, sensor, parse_verdict(value));
+      apply_verdict(step, sensor, reading);
       break;
     case SensorKind::kAgvPosition:
       forward_position(step, sensor.vehicle, value.get_number());

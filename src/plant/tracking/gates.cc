@@ -142,7 +142,8 @@ bool has_ended_first_job(Step& step) {
 }
 
 CounterChange interpret_completions(Step& step, const SensorDefinition& sensor,
-                                    double value) {
+                                    const Reading& reading) {
+  const double value = reading.value.get_number();
   const GateRecord gate = modify_gate(step, kCompletionGate);
   if (sensor.kind == SensorKind::kCounter) {
     const Duration interval =
@@ -161,9 +162,8 @@ CounterChange interpret_completions(Step& step, const SensorDefinition& sensor,
     }
     return change;
   }
-  const bool is_new =
-      value != 0 &&
-      is_new_completion(sensor, gate, step.get_time(), get_cycle_time(step));
+  const bool is_new = value != 0 && is_new_completion(sensor, gate, reading,
+                                                      get_cycle_time(step));
   // A bit cannot tell what happened while the model had taken over.
   if (!gate.is_closed()) return {is_new && is_job_half_done(step), true};
   return {is_new};
@@ -227,8 +227,9 @@ Time get_change_start_time(Step& step, const CounterChange& change) {
 
 // Returns whether the reading reports a part.
 bool apply_completions(Step& step, const SensorDefinition& sensor,
-                       double value) {
-  const CounterChange change = interpret_completions(step, sensor, value);
+                       const Reading& reading) {
+  const double value = reading.value.get_number();
+  const CounterChange change = interpret_completions(step, sensor, reading);
   const auto [increase, is_discontinuous, is_restored] = change;
   if (!admit_reported_parts(step, kCompletionGate, increase,
                             get_change_start_time(step, change))) {
@@ -441,9 +442,8 @@ void apply_gate_reading(Step& step, const SensorDefinition& sensor,
        modify_gate(step, kind).status == GateStatus::kBadQuality);
   const bool reports_part =
       !is_restated &&
-      (kind == kReaderGate
-           ? apply_sighting(step, sensor, reading.value)
-           : apply_completions(step, sensor, reading.value.get_number()));
+      (kind == kReaderGate ? apply_sighting(step, sensor, reading.value)
+                           : apply_completions(step, sensor, reading));
   GateRecord& gate = modify_gate(step, kind);
   if (is_restated && kind == kCompletionGate) write_off_debt(gate);
   if (!keeps_reading_time) gate.reading_time = step.get_time();

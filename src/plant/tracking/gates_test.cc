@@ -3,6 +3,7 @@
 
 #include <map>
 
+#include "kernel/queued_sequence.h"
 #include "plant/kpi/disagreement.h"
 #include "plant/tracking/test_line.h"
 
@@ -130,6 +131,22 @@ TEST(GateTest, ResentBadQualityCountsOnlyIfItIsNewerThanTheLastCount) {
 }
 
 // Known issue: A resent completion bit can count twice.
+TEST(GateTest, QueuedCompletionsAreNoRepeatedSamples) {
+  for (const auto& [sequence, expected_count] :
+       {std::pair{0U, 1}, {kQueuedEventSequence, 3}}) {
+    TestPlant plant = create_weld_line("cycle_complete");
+    const std::string sensor = "weld.cycle_complete";
+    plant.add_reading(kSecond, sensor, 1);
+    for (int index = 0; index < 3; ++index) {
+      plant.add_readings({{kTestStartTime + 4 * kMinute + index,
+                           find_sensor(plant.get_definition(), sensor).value(),
+                           sequence, Value::from_number(1)}});
+    }
+    plant.run_until(4 * kMinute + kSecond);
+    EXPECT_EQ(get_gate(plant)["sensor_count"], expected_count);
+  }
+}
+
 TEST(GateTest, ResentBitIsNoJobAfterANewerValue) {
   const auto count_jobs = [](bool has_resend) {
     TestPlant plant = create_weld_line("cycle_complete");

@@ -98,10 +98,10 @@ double compute_counter_speed(const SensorDefinition& sensor,
 }
 
 bool is_new_completion(const SensorDefinition& sensor, const GateRecord& gate,
-                       Time time, Duration cycle_time) {
+                       const Reading& reading, Duration cycle_time) {
   if (sensor.mode == SignalMode::kEvent || gate.value == 0) return true;
   return sensor.mode == SignalMode::kAutomatic && !gate.is_level &&
-         !is_repeated_sample(time - gate.reading_time, cycle_time);
+         !is_repeated_sample(reading, gate.reading_time, cycle_time);
 }
 
 }  // namespace twinwarp::plant

@@ -4,6 +4,8 @@
 
 #include <optional>
 
+#include "kernel/queued_sequence.h"
+#include "kernel/reading.h"
 #include "plant/tracking/tracking_records.h"
 
 namespace twinwarp::plant {
@@ -34,15 +36,17 @@ double compute_counter_speed(const SensorDefinition& sensor,
                              const GateRecord& gate, double value, Time time,
                              Duration cycle_time, double speed_factor);
 
-// Returns whether two equal readings that are `elapsed` apart are too close to
-// belong to different jobs.
-inline bool is_repeated_sample(Duration elapsed, Duration cycle_time) {
-  return elapsed < cycle_time / 4;
+// Returns whether `reading` is too close to an equal one at `last_time` to
+// belong to another job.
+inline bool is_repeated_sample(const Reading& reading, Time last_time,
+                               Duration cycle_time) {
+  return reading.sequence != kQueuedEventSequence &&
+         reading.time - last_time < cycle_time / 4;
 }
 
-// Returns whether a completion bit that is 1 at `time` reports a new job.
-// `gate` is the state before that reading.
+// Returns whether `reading`, a completion bit of 1, reports a new job. `gate`
+// is the state before that reading.
 bool is_new_completion(const SensorDefinition& sensor, const GateRecord& gate,
-                       Time time, Duration cycle_time);
+                       const Reading& reading, Duration cycle_time);
 
 }  // namespace twinwarp::plant
