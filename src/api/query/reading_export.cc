@@ -1,0 +1,159 @@
+#include "api/query/reading_export.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <numeric>
+#include <set>
+
+#include "client/reading_json.h"
+#include "plant/definition/sensors.h"
+
+namespace twinwarp {
+namespace {
+
+constexpr std::size_t kChunkReadingCount = 1024;
+// An estimate for encrypting and sending one line.
+constexpr Duration kLineTransferDuration = kMicrosecond;
+constexpr int kMaxAttemptCount = 10;
+constexpr Duration kRetryDelay = 200 * kMillisecond;
+
+// Skips the readings that had other names than those in `selection`.
+std::string format_lines(const plant::PlantDefinition& plant,
+                         const ExportSelection& selection,
+                         std::span<const Reading> readings) {
+  constexpr std::size_t kTypicalLineBytes = 128;
+  std::string lines;
+  lines.reserve(readings.size() * kTypicalLineBytes);
+  for (const Reading& reading : readings) {
+    const std::string name =
+        plant::get_sensor_name(plant, reading.sensor, reading.time);
+    if (!selection.sensor_name.empty() && name != selection.sensor_name)
+      continue;
+    if (!selection.object_name.empty() &&
+        plant.find_object(selection.object_name,
+                          plant.find_revision(reading.time)) !=
+            plant::get_sensor_object(plant, reading.sensor)) {
+      continue;
+    }
+    lines += R"({"sensor":)";
+    append_json_string(lines, name);
+    lines += R"(,"time":")";
+    lines += format_time(reading.time);
+    lines += R"(","value":)";
+    append_value_json(lines, reading.value);
+    lines += R"(,"sequence":)";
+    lines += fmt::format_int(reading.sequence).c_str();
+    if (reading.value.is_resent()) {
+      lines += fmt::format(R"(,"original_time":"{}")",
+                           format_time(reading.get_original_time()));
+    }
+    lines += "}\n";
+  }
+  return lines;
+}
+
+}  // namespace
+
+bool ReadingFilter::matches_reading(const plant::PlantDefinition& plant,
+                                    const Reading& reading) const {
+  return (sensor == kAny || reading.sensor == sensor) &&
+         (object == kAny ||
+          plant::get_sensor_object(plant, reading.sensor) == object);
+}
+
+absl::StatusOr<ExportSelection> parse_export_selection(
+    const ApiContext& context, const HttpRequest& request, Interval interval) {
+  const PartitionedModel& model = context.service.get_model();
+  ExportSelection selection;
+  ReadingFilter& filter = selection.filter;
+  const auto plant = context.get_plant();
+  if (const auto name = request.find_query("object")) {
+    TWINWARP_ASSIGN_OR_RETURN(filter.object,
+                              resolve_object(context, *name, interval));
+    std::set<LpIndex> lps;
+    for (std::uint32_t revision = plant->find_revision(interval.from);
+         revision <= plant->find_revision(interval.to); ++revision) {
+      if (const auto object = plant->find_object(*name, revision)) {
+        lps.insert(model.object_lps[*object]);
+        if (*object != filter.object) filter.object = ReadingFilter::kAny;
+      }
+    }
+    if (filter.object == ReadingFilter::kAny) selection.object_name = *name;
+    selection.lps.assign(lps.begin(), lps.end());
+  }
+  if (const auto name = request.find_query("sensor")) {
+    std::set<SensorIndex> sensors;
+    std::set<LpIndex> lps;
+    for (std::uint32_t revision = plant->find_revision(interval.from);
+         revision <= plant->find_revision(interval.to); ++revision) {
+      if (const auto sensor = plant::find_sensor(*plant, *name, revision)) {
+        sensors.insert(*sensor);
+        lps.insert(model.get_sensor_lp(*sensor));
+      }
+    }
+    if (sensors.empty())
+      return create_unknown_name_error(context, "sensor", *name);
+    if (sensors.size() == 1) {
+      filter.sensor = *sensors.begin();
+    } else {
+      selection.sensor_name = *name;
+    }
+    selection.lps.assign(lps.begin(), lps.end());
+  }
+  if (selection.lps.empty()) {
+    selection.lps.resize(model.lp_count);
+    std::iota(selection.lps.begin(), selection.lps.end(), 0);
+  }
+  return selection;
+}
+
+void ReadingExport::start_response(const Responder& responder) {
+  read_chunk(responder.on_result<std::string>([self = shared_from_this(),
+                                               responder](std::string lines) {
+    responder.send_response(
+        {.content_type = "application/x-ndjson",
+         .body = std::move(lines),
+         .chunk_source = std::bind_front(&ReadingExport::read_chunk, self)});
+  }));
+}
+
+void ReadingExport::send_window(std::vector<Reading> readings,
+                                const Callback<std::string>& done) {
+  readings_ = std::move(readings);
+  read_chunk(done);
+}
+
+void ReadingExport::retry_window(const absl::Status& error, int attempt,
+                                 const Callback<std::string>& done,
+                                 std::function<void()> retry) {
+  // Before the first chunk, the client gets 503 and can retry on another node.
+  if (!absl::IsUnavailable(error) || !has_started_ ||
+      attempt == kMaxAttemptCount) {
+    return done(error);
+  }
+  context_.workers.run_after(kRetryDelay, std::move(retry));
+}
+
+void ReadingExport::read_chunk(const Callback<std::string>& done) {
+  if (offset_ == readings_.size()) {
+    readings_ = {};
+    offset_ = 0;
+    return read_next_window(done);
+  }
+  const auto chunk = std::span(readings_).subspan(
+      offset_, std::min(kChunkReadingCount, readings_.size() - offset_));
+  offset_ += chunk.size();
+  context_.service.get_query_service().get_plant_scheduler().charge_time(
+      std::ssize(chunk) * kLineTransferDuration);
+  context_.query_worker.run_task(
+      [plant = context_.get_plant(), self = shared_from_this(), chunk] {
+        return format_lines(*plant, self->selection_, chunk);
+      },
+      [self = shared_from_this(), done](std::string lines) {
+        lines.empty() ? self->read_chunk(done) : done(std::move(lines));
+      });
+  has_started_ = true;
+}
+
+}  // namespace twinwarp
