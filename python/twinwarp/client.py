@@ -130,9 +130,20 @@ class Client:
         self, start: Instant, end: Instant, *, sensor: Optional[str] = None
     ) -> Iterator[Reading]:
         """Yields the committed readings with start < time <= end, in order."""
+        return self._iterate_export("readings", start, end, sensor)
+
+    def iterate_late_readings(
+        self, start: Instant, end: Instant, *, sensor: Optional[str] = None
+    ) -> Iterator[Reading]:
+        """Likewise yields the readings that were refused as late and archived."""
+        return self._iterate_export("late-readings", start, end, sensor)
+
+    def _iterate_export(
+        self, route: str, start: Instant, end: Instant, sensor: Optional[str]
+    ) -> Iterator[Reading]:
         response = self.transport.send_until_decided(
             "GET",
-            _build_target("readings", from_=start, to=end, sensor=sensor),
+            _build_target(route, from_=start, to=end, sensor=sensor),
             timeout=self.timeout,
             attempt_timeout=self.timeout,
             is_streamed=True,

@@ -35,6 +35,7 @@ _PARALLEL_REQUEST_COUNT = 4
 _ATTEMPT_TIMEOUT_SECONDS = 0.5
 _MAX_ATTEMPT_TIMEOUT_SECONDS = 3.5
 _ROUTING_INTERVAL_SECONDS = 10.0
+_ARCHIVE_RETRY_SECONDS = 1.0
 # After a smaller backward step of the clock, default times stay ascending.
 _MIN_CLOCK_STEP_NANOSECONDS = 10**9
 _encode_json = json.JSONEncoder(ensure_ascii=False, separators=(",", ":")).encode
@@ -83,6 +84,7 @@ class Writer:
 
     If the newest reading of a state, such as a fault, is refused as late, the
     cluster stores its value after the commit point, unless `resend_late` is false.
+    A late reading counts as refused once it is in the cluster's late archive.
     """
 
     MAX_KEPT_REFUSAL_COUNT = 1000
@@ -122,11 +124,16 @@ class Writer:
         self._decided_watermark = 0
         # Of the last request, in seconds.
         self._latency = 0.0
+        # Late readings that are sent again at _archive_retry_time.
+        self._unarchived_entries: list[_Entry] = []
+        self._archive_retry_time = 0.0
 
         # Guards the fields below.
         self._condition = threading.Condition()
         self._buffer: list[_Entry] = []
         self._written_count = 0
+        self._sent_count = 0
+        # The length of the prefix of the written readings that is decided.
         self._decided_count = 0
         # The decided readings for whose refusals on_refusal has returned.
         self._reported_count = 0
@@ -296,12 +303,13 @@ class Writer:
         """Sends the buffer, and then its watermark. Returns False once closed."""
         with self._condition:
             self._condition.wait_for(
-                lambda: self._is_closed or self._flushed_count > self._decided_count,
+                lambda: self._is_closed or self._flushed_count > self._sent_count,
                 self._flush_interval,
             )
             if self._is_closed:
                 return False
             entries, self._buffer = self._buffer, []
+            self._sent_count = self._written_count
             now = time_ns()
             time_limit = self._backlogs.limit_time(now)
         if self._is_from_stepped_clock(self._watermark, now):
@@ -309,13 +317,19 @@ class Writer:
         # After a stall the caller may still have a backlog, older than the clock.
         newest = max((entry.reading.time for entry in entries), default=now)
         watermark = self._advance_watermark(min(newest, time_limit))
+        if monotonic() >= self._archive_retry_time:
+            self._archive_retry_time = monotonic() + _ARCHIVE_RETRY_SECONDS
+            entries += self._unarchived_entries
+            self._unarchived_entries = []
         refusals = self._send_oldest_first(entries, watermark)
         with self._condition:
-            self._decided_count += len(entries)
+            previous_count = self._decided_count
+            if not self._unarchived_entries:
+                self._decided_count = self._sent_count
             self._condition.notify_all()
-        if entries:
+        if refusals or self._decided_count > previous_count:
             self._refusal_pool.submit_task(
-                self._report_refusals, refusals, len(entries)
+                self._report_refusals, refusals, self._decided_count - previous_count
             )
         self._start_routing_refresh()
         return True
@@ -453,7 +467,11 @@ class Writer:
         refused = result["refused"]
         if result["accepted"] + result["duplicates"] + len(refused) != len(entries):
             raise TwinwarpError(f"the response does not account for {len(entries)=}")
-        return [
-            Refusal(entries[item["index"]].reading, item["code"], item["message"])
-            for item in refused
-        ]
+        refusals = []
+        for item in refused:
+            entry = entries[item["index"]]
+            if item.get("archived", True):
+                refusals.append(Refusal(entry.reading, item["code"], item["message"]))
+            else:
+                self._unarchived_entries.append(entry)
+        return refusals

@@ -55,6 +55,8 @@ class ClusterClient {
   ClusterClient(boost::asio::io_context& io_context,
                 ClusterClientOptions options);
 
+  boost::asio::io_context& get_io_context() const { return io_context_; }
+
   // Starts to follow the membership and the placement of LPs.
   void start_routing(SensorLps sensor_lps);
   // Calls `done`, possibly at once, when no request for those is in progress.

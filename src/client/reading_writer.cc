@@ -12,6 +12,7 @@ namespace twinwarp {
 namespace {
 
 constexpr Duration kTargetRoundLatency = kSecond;
+constexpr std::chrono::seconds kArchiveRetryDelay(1);
 
 bool is_earlier(const OutgoingReading& left, const OutgoingReading& right) {
   return left.reading.time < right.reading.time;
@@ -60,7 +61,7 @@ void ReadingWriter::flush_readings(std::optional<Time> watermark) {
 }
 
 void ReadingWriter::wait_until_idle(StatusCallback done) {
-  if (undecided_request_count_ == 0) return done(status_);
+  if (is_idle()) return done(status_);
   idle_callbacks_.push_back(std::move(done));
 }
 
@@ -219,6 +220,7 @@ void ReadingWriter::finish_round() {
   if (status_.ok()) decided_watermark_ = sent_watermark_;
   adapt_round_size();
   if (is_flush_due_ && status_.ok()) return start_round();
+  if (!is_idle()) return;
   for (const StatusCallback& done : std::exchange(idle_callbacks_, {})) {
     done(status_);
   }
@@ -231,17 +233,31 @@ absl::Status ReadingWriter::handle_response(const Request& request,
     TWINWARP_RETURN_IF_ERROR(convert_to_status(response));
   }
   WriteResult result{.readings = request.readings, .latency = latency};
+  std::vector<std::size_t> unarchived_indexes;
   bool is_valid = true;
   try {
     const simdjson::dom::element body = parser_.parse(response.body);
     result.accepted_count = body["accepted"];
     result.duplicate_count = body["duplicates"];
+    for (const simdjson::dom::element refusal : body["refused"]) {
+      result.refusals.push_back(
+          {std::uint64_t(refusal["index"]),
+           std::string(std::string_view(refusal["code"])),
+           std::string(std::string_view(refusal["message"]))});
+      is_valid &= result.refusals.back().index < request.readings.size();
+      if (bool is_archived = true;
+          !refusal["archived"].get(is_archived) && !is_archived) {
+        unarchived_indexes.push_back(result.refusals.back().index);
+      }
+    }
     if (simdjson::dom::array resends; !body["resent"].get(resends)) {
       for (const simdjson::dom::element resend : resends) {
         const std::uint64_t index = resend["index"];
         const absl::StatusOr<Time> time = parse_time_json(resend["time"]);
         is_valid &= index < request.readings.size() && time.ok();
         if (!is_valid) break;
+        // The response to the next attempt lists it again.
+        if (std::ranges::binary_search(unarchived_indexes, index)) continue;
         NamedReading& reading =
             result.resends.emplace_back(request.readings[index]).reading;
         if (reading.value.get_type() == Value::Type::kBadQuality) {
@@ -251,13 +267,6 @@ absl::Status ReadingWriter::handle_response(const Request& request,
         reading.sequence =
             static_cast<std::uint32_t>(std::uint64_t(resend["sequence"]));
       }
-    }
-    for (const simdjson::dom::element refusal : body["refused"]) {
-      result.refusals.push_back(
-          {std::uint64_t(refusal["index"]),
-           std::string(std::string_view(refusal["code"])),
-           std::string(std::string_view(refusal["message"]))});
-      is_valid &= result.refusals.back().index < request.readings.size();
     }
   } catch (const simdjson::simdjson_error&) {
     is_valid = false;
@@ -270,8 +279,40 @@ absl::Status ReadingWriter::handle_response(const Request& request,
         "readings: {:.200}",
         request.readings.size(), response.body));
   }
-  handle_result_(result);
+  unarchived_indexes.empty()
+      ? handle_result_(result)
+      : defer_unarchived_readings(std::move(result), unarchived_indexes);
   return absl::OkStatus();
+}
+
+void ReadingWriter::defer_unarchived_readings(
+    WriteResult result, const std::vector<std::size_t>& unarchived_indexes) {
+  if (unarchived_readings_.empty()) {
+    retry_timer_.expires_after(kArchiveRetryDelay);
+    retry_timer_.async_wait(lifetime_.guard_callback([this](auto /*error*/) {
+      std::ranges::move(std::exchange(unarchived_readings_, {}),
+                        std::back_inserter(buffer_));
+      flush_readings(std::nullopt);
+    }));
+  }
+  const auto is_unarchived = [&](std::size_t index) {
+    return std::ranges::binary_search(unarchived_indexes, index);
+  };
+  std::vector<OutgoingReading> decided_readings;
+  for (std::size_t index = 0; index < result.readings.size(); ++index) {
+    (is_unarchived(index) ? unarchived_readings_ : decided_readings)
+        .push_back(result.readings[index]);
+  }
+  std::erase_if(result.refusals, [&](const WriteRefusal& refusal) {
+    return is_unarchived(refusal.index);
+  });
+  for (WriteRefusal& refusal : result.refusals) {
+    refusal.index -=
+        std::ranges::lower_bound(unarchived_indexes, refusal.index) -
+        unarchived_indexes.begin();
+  }
+  result.readings = decided_readings;
+  handle_result_(result);
 }
 
 }  // namespace twinwarp

@@ -9,6 +9,7 @@
 #include <string>
 #include <vector>
 
+#include "base/lifetime.h"
 #include "client/cluster_client.h"
 #include "client/reading_json.h"
 
@@ -44,7 +45,8 @@ struct WriteResult {
 
 // Delivers the readings of one source, each until it is durable or refused, and
 // holds the commit point meanwhile: a watermark is sent only when every reading
-// up to it is acknowledged or in the same request.
+// up to it is acknowledged or in the same request. A late reading counts as
+// refused once it is archived.
 //
 // It works in rounds of parallel requests, oldest readings first. Use it only
 // on the thread of `client`.
@@ -81,7 +83,10 @@ class ReadingWriter {
   // Flushes, waits until idle, and then stops holding the commit point.
   void close_source(StatusCallback done);
 
-  bool is_idle() const { return undecided_request_count_ == 0; }
+  bool is_idle() const {
+    return undecided_request_count_ == 0 &&
+           (unarchived_readings_.empty() || !status_.ok());
+  }
   std::optional<Time> get_decided_watermark() const {
     return decided_watermark_;
   }
@@ -105,6 +110,10 @@ class ReadingWriter {
   absl::Status handle_response(const Request& request,
                                const ClientResponse& response,
                                Duration latency);
+  // Reports `result` without the readings at the sorted `unarchived_indexes`,
+  // which are sent again later.
+  void defer_unarchived_readings(
+      WriteResult result, const std::vector<std::size_t>& unarchived_indexes);
   void finish_round();
   void adapt_round_size();
 
@@ -115,6 +124,9 @@ class ReadingWriter {
   std::deque<OutgoingReading> buffer_;
   // The length of the prefix of `buffer_` that is sorted by time.
   std::size_t sorted_count_ = 0;
+  std::vector<OutgoingReading> unarchived_readings_;
+  boost::asio::steady_timer retry_timer_{client_.get_io_context()};
+  Lifetime lifetime_;
   bool resends_late_states_ = false;
   std::optional<Time> watermark_;
   std::optional<Time> sent_watermark_;

@@ -259,6 +259,43 @@ TEST(HedgedFetchTest, OnlyAMajorityRejectsTheToken) {
   io_context.stop();
 }
 
+TEST(LateReadingTest, IsSentUntilItIsArchivedAndReportedOnce) {
+  boost::asio::io_context io_context;
+  std::vector<json> bodies;
+  const MockNode node(io_context, [&](const auto& request) {
+    const json& body = bodies.emplace_back(json::parse(request.body()));
+    json refused = json::array();
+    for (const json& reading : body["readings"]) {
+      refused.push_back(
+          {{"index", refused.size()},
+           {"code", "too_late"},
+           {"message", ""},
+           {"archived", bodies.size() > 1 || reading["time"] == 2}});
+    }
+    return ClientResponse{
+        422,
+        json{{"accepted", 0}, {"duplicates", 0}, {"refused", refused}}.dump()};
+  });
+  ClusterClient client(io_context,
+                       {.urls = {node.get_url()}, .hedge_delay = kMinute});
+  std::vector<Time> refused_times;
+  ReadingWriter writer(client, "test", [&](const WriteResult& result) {
+    EXPECT_EQ(result.readings.size(), result.refusals.size());
+    for (const WriteRefusal& refusal : result.refusals)
+      refused_times.push_back(result.readings[refusal.index].reading.time);
+  });
+  for (const Time time : {1, 2})
+    writer.add_reading({{.sensor = "s", .time = time}});
+  writer.flush_readings(10);
+  writer.flush_readings(20);
+
+  while (!writer.is_idle()) io_context.run_one();
+
+  EXPECT_THAT(refused_times, testing::ElementsAre(2, 1));
+  ASSERT_EQ(bodies.size(), 3);
+  EXPECT_EQ(bodies[1]["watermark"], 20);
+}
+
 TEST_F(ReadingWriterTest, PermanentErrorStopsTheWriter) {
   choose_status = [](int /*node*/) { return 401; };
 
