@@ -4,6 +4,7 @@ twinwarp_add_layer(api DEPENDS
   prometheus-cpp::core
   twinwarp_formats
   twinwarp_http
+  twinwarp_late_archive
   twinwarp_plant
   twinwarp_scenario
   twinwarp_twin

@@ -15,6 +15,22 @@
 #include "plant/model/plant_model.h"
 
 namespace twinwarp {
+namespace {
+
+void run_in_background(WorkerPool& pool, std::function<void()> work,
+                       std::function<void()> done) {
+  // Below the protocol thread, and above what-ifs.
+  constexpr int kBackgroundNiceness = 10;
+  pool.run_task(
+      [work = std::move(work)] {
+        setpriority(PRIO_PROCESS, gettid(), kBackgroundNiceness);
+        work();
+        return true;
+      },
+      [done = std::move(done)](bool) { done(); });
+}
+
+}  // namespace
 
 NodeIncarnation::NodeIncarnation(const ClusterConfig& config, NodeIndex index,
                                  boost::asio::io_context& io_context,
@@ -70,8 +86,8 @@ absl::Status NodeIncarnation::start(DiskStorage::EarlierLayout earlier_layout) {
           .memory_budget_bytes = config_.memory_budget_bytes,
           .has_unbounded_optimism = config_.has_unbounded_optimism,
           .model_loader = {std::bind_front(load_node_model, config_.slow_lp),
-                           std::bind_front(&NodeIncarnation::run_in_background,
-                                           this),
+                           std::bind_front(run_in_background,
+                                           std::ref(loader_pool_)),
                            plant::kModelVersion},
           .on_service_created =
               [this](TwinService& service) { attach_service(service); },
@@ -91,19 +107,6 @@ absl::Status NodeIncarnation::start(DiskStorage::EarlierLayout earlier_layout) {
   return absl::OkStatus();
 }
 
-void NodeIncarnation::run_in_background(std::function<void()> work,
-                                        std::function<void()> done) {
-  // Below the protocol thread, and above what-ifs.
-  constexpr int kLoaderNiceness = 10;
-  loader_pool_.run_task(
-      [work = std::move(work)] {
-        setpriority(PRIO_PROCESS, gettid(), kLoaderNiceness);
-        work();
-        return true;
-      },
-      [done = std::move(done)](bool) { done(); });
-}
-
 void NodeIncarnation::attach_service(TwinService& service) {
   // The loaded plant keeps its huge pages. The first access to a new one can
   // stall a virtual machine for tens of milliseconds; see
@@ -116,6 +119,9 @@ void NodeIncarnation::attach_service(TwinService& service) {
                       .forecast_horizon = config_.forecast_horizon,
                       .baseline_threshold = config_.baseline_threshold},
       service, clock_, *storage_, executor_);
+  late_archive_.emplace(
+      service, clock_, *storage_,
+      std::bind_front(run_in_background, std::ref(archive_pool_)));
   ApiContext& context = api_server_.attach_service(service);
   add_backup_routes(context);
   add_scenario_routes(context, *scenarios_);
@@ -154,6 +160,7 @@ void NodeIncarnation::schedule_tick() {
     }
     twin_->tick();
     if (scenarios_) scenarios_->tick();
+    if (late_archive_) late_archive_->tick();
   }));
 }
 

@@ -8,6 +8,7 @@
 #include "api/api_server.h"
 #include "api/worker_pool.h"
 #include "base/lifetime.h"
+#include "late_archive/late_archive.h"
 #include "node/cluster_config.h"
 #include "scenario/scenario_service.h"
 #include "scenario/thread_executor.h"
@@ -46,9 +47,6 @@ class NodeIncarnation {
 
  private:
   TcpNetworkOptions get_network_options() const;
-  // For ModelLoader.
-  void run_in_background(std::function<void()> work,
-                         std::function<void()> done);
   void attach_service(TwinService& service);
   void schedule_tick();
   void await_completions();
@@ -68,6 +66,8 @@ class NodeIncarnation {
   std::optional<TwinNode> twin_;
   ThreadExecutor executor_;
   std::optional<ScenarioService> scenarios_;
+  std::optional<LateArchive> late_archive_;
+  WorkerPool archive_pool_{io_context_, /*thread_count=*/1};
   WorkerPool loader_pool_{io_context_, /*thread_count=*/1};
   boost::asio::posix::stream_descriptor completion_descriptor_;
   boost::asio::steady_timer tick_timer_;

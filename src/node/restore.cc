@@ -17,6 +17,7 @@
 #include "model/live_plant.h"
 #include "node/backup.h"
 #include "node/backup_reader.h"
+#include "node/late_backup.h"
 #include "node/secrets.h"
 #include "placement/placement.h"
 #include "plant/model/plant_model.h"
@@ -183,12 +184,17 @@ class HistoryWriter {
 
   // `lps` is sorted. `batch` is written last.
   absl::Status write_database(const fs::path& directory,
-                              const std::vector<LpIndex>& lps,
+                              const std::vector<LpIndex>& lps, bool is_voter,
                               WriteBatch batch) {
     TWINWARP_ASSIGN_OR_RETURN(
         storage_, DiskStorage::open(directory, [this](auto function) {
           boost::asio::post(io_context_, std::move(function));
         }));
+    if (is_voter) {
+      TWINWARP_RETURN_IF_ERROR(restore_late_readings(
+          archive_.directory, time_,
+          std::bind_front(&HistoryWriter::write_durably, this)));
+    }
     SegmentStore segments(*storage_);
     const auto [first_index, last_index] =
         layout_.find_index_range(interval_.first_time, time_);
@@ -310,7 +316,8 @@ absl::Status restore_node(const BackupArchive& archive,
   state.set_backup_time(time);
   WriteBatch batch;
   write_genesis(genesis, node, batch);
-  if (node < get_voter_count(genesis.node_count())) {
+  const bool is_voter = node < get_voter_count(genesis.node_count());
+  if (is_voter) {
     write_initial_register(genesis, time, state, batch);
     TWINWARP_ASSIGN_OR_RETURN(const pb::SeriesClaims claims,
                               archive.read_series_claims());
@@ -324,7 +331,7 @@ absl::Status restore_node(const BackupArchive& archive,
       HistoryWriter(archive, interval, *model.model)
           .write_database(temporary,
                           list_replica_lps(state.configuration(), node),
-                          std::move(batch));
+                          is_voter, std::move(batch));
   if (status.ok()) return rename_durably(temporary, target);
   fs::remove_all(temporary);
   return status;

@@ -161,6 +161,16 @@ void ScriptedCluster::upgrade_model() {
 void ScriptedCluster::start_nodes(const std::vector<NodeIndex>& nodes) {
   for (const NodeIndex node : nodes) {
     Machine& machine = machines_[node];
+    const auto attach_service = [this, &machine](TwinService& service) {
+      register_history_functions(service);
+      if (!options_.has_late_archive) return;
+      machine.late_archive =
+          std::make_unique<LateArchive>(service, machine, machine.disk,
+                                        [](const auto& work, const auto& done) {
+                                          work();
+                                          done();
+                                        });
+    };
     machine.twin = std::make_unique<TwinNode>(
         TwinNodeOptions{.index = node,
                         .node_count = options_.node_count,
@@ -170,7 +180,7 @@ void ScriptedCluster::start_nodes(const std::vector<NodeIndex>& nodes) {
                         .model_loader = {.load_model = std::bind_front(
                                              load_revision, model_),
                                          .version = model_.version},
-                        .on_service_created = register_history_functions,
+                        .on_service_created = attach_service,
                         .on_declared_lost =
                             [&machine] { machine.is_declared_lost = true; }},
         machine, machine.port, machine.disk);
@@ -192,6 +202,7 @@ void ScriptedCluster::stop_nodes(const std::vector<NodeIndex>& nodes) {
   for (const NodeIndex node : nodes) {
     network_.detach_node(node);
     machines_[node].disk.drop_unsynced_writes();
+    machines_[node].late_archive.reset();
     machines_[node].twin.reset();
     machines_[node].stub.reset();
   }
@@ -231,6 +242,7 @@ void ScriptedCluster::run_machine(NodeIndex node) {
   const bool is_tick_due = now_ % TwinNode::kTickInterval == 0;
   if (machine.twin) {
     if (is_tick_due) machine.twin->tick();
+    if (machine.late_archive) machine.late_archive->tick();
     while (machine.twin->run_pending_work()) {
     }
   } else if (machine.stub) {

@@ -9,6 +9,7 @@
 
 #include "absl/functional/function_ref.h"
 #include "cluster/node_context.h"
+#include "late_archive/late_archive.h"
 #include "scripted/scripted_disk.h"
 #include "scripted/scripted_network.h"
 #include "twin/twin_node.h"
@@ -89,12 +90,15 @@ struct Machine : Clock {
   // At most one of them is set.
   std::unique_ptr<TwinNode> twin;
   std::unique_ptr<Stub> stub;
+  // Beside `twin`, with ClusterOptions::has_late_archive.
+  std::unique_ptr<LateArchive> late_archive;
 };
 
 struct ClusterOptions {
   std::uint32_t node_count = 5;
   std::size_t memory_budget_bytes = std::size_t{512} << 20;
   pb::Settings settings = get_default_settings();
+  bool has_late_archive = false;
 };
 
 class ScriptedCluster {

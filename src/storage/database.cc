@@ -118,17 +118,20 @@ absl::StatusOr<std::optional<std::string>> Database::read(
   return read_location(key, *location);
 }
 
+std::vector<std::string> Database::list_keys(std::string_view begin,
+                                             std::string_view end) {
+  std::vector<std::string> keys;
+  const std::lock_guard lock(index_mutex_);
+  for (auto entry = index_.lower_bound(begin);
+       entry != index_.end() && entry->first < end; ++entry) {
+    keys.push_back(entry->first);
+  }
+  return keys;
+}
+
 absl::Status Database::scan(std::string_view begin, std::string_view end,
                             EntryVisitor visit) {
-  std::vector<std::string> keys;
-  {
-    const std::lock_guard lock(index_mutex_);
-    for (auto entry = index_.lower_bound(begin);
-         entry != index_.end() && entry->first < end; ++entry) {
-      keys.push_back(entry->first);
-    }
-  }
-  for (const std::string& key : keys) {
+  for (const std::string& key : list_keys(begin, end)) {
     TWINWARP_ASSIGN_OR_RETURN(const auto value, read(key));
     if (value && !visit(key, *value)) break;
   }

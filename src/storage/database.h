@@ -55,6 +55,8 @@ class Database {
   absl::Status write(const WriteBatch& batch);
 
   absl::StatusOr<std::optional<std::string>> read(std::string_view key);
+  std::vector<std::string> list_keys(std::string_view begin,
+                                     std::string_view end);
   // As Storage::scan.
   absl::Status scan(std::string_view begin, std::string_view end,
                     EntryVisitor visit);

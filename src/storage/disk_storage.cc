@@ -368,6 +368,12 @@ void DiskStorage::scan(
                                  : database_->scan(begin, end, visit));
 }
 
+std::vector<std::string> DiskStorage::list_keys(char prefix) {
+  return is_read_only() ? Storage::list_keys(prefix)
+                        : database_->list_keys(std::string(1, prefix),
+                                               get_prefix_end(prefix));
+}
+
 DiskSpace DiskStorage::get_space() {
   const auto now = std::chrono::steady_clock::now();
   if (now < space_expiry_time_) return space_;

@@ -54,6 +54,7 @@ class DiskStorage : public Storage {
   void scan(std::string_view begin, std::string_view end,
             absl::FunctionRef<bool(std::string_view, std::string_view)> visit)
       override;
+  std::vector<std::string> list_keys(char prefix) override;
   DiskSpace get_space() override;
   bool is_pacing() const override { return is_pacing_; }
   std::unique_ptr<SpilledBytes> spill_bytes(std::string_view bytes) override {

@@ -27,6 +27,16 @@ void Storage::read_segments(std::uint64_t lp, std::uint64_t begin,
   }
 }
 
+std::vector<std::string> Storage::list_keys(char prefix) {
+  std::vector<std::string> keys;
+  scan(std::string(1, prefix), get_prefix_end(prefix),
+       [&](std::string_view key, std::string_view /*value*/) {
+         keys.emplace_back(key);
+         return true;
+       });
+  return keys;
+}
+
 void Storage::verify_segments(VerifyRequest request,
                               std::function<void(VerifyResult)> done) {
   VerifyResult result;

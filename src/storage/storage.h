@@ -134,6 +134,9 @@ class Storage {
       absl::FunctionRef<bool(std::string_view key, std::string_view value)>
           visit) = 0;
 
+  // Returns the keys that start with `prefix`, in order.
+  virtual std::vector<std::string> list_keys(char prefix);
+
   // Cheap; may be a second old.
   virtual DiskSpace get_space() = 0;
 

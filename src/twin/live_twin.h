@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <set>
 #include <string>
@@ -98,8 +99,10 @@ class LiveTwin : public TwinService {
   void declare_lost(NodeIndex node, StatusCallback done,
                     std::uint64_t command_id,
                     RequestCheck check_awaited) override;
-  void set_missing_record_count(std::uint64_t count) override {
-    state_.missing_record_count = count;
+  void set_missing_record_count(std::uint64_t count,
+                                ReplicatedTable table) override {
+    state_.missing_record_count +=
+        count - std::exchange(missing_record_counts_[table], count);
   }
   void probe_disk() override {
     state_.replicas.await_durable([] {});
@@ -132,6 +135,7 @@ class LiveTwin : public TwinService {
   // coordinator_'s queue they would time out behind the calls that it refuses.
   CoordinatorClient operator_client_;
   RouteFinder routes_{context_};
+  std::map<ReplicatedTable, std::uint64_t> missing_record_counts_;
   std::set<NodeIndex> pending_drain_nodes_;
   CommitReader commit_reader_{context_, state_.view, coordinator_};
   HoldRegistrar registrar_;

@@ -57,6 +57,9 @@ struct NodeStatistics {
   bool is_in_bulk_step = false;
 };
 
+// What higher layers store on the voters.
+enum class ReplicatedTable : std::uint8_t { kScenarios, kLateArchive };
+
 // The live twin as seen from any node. All calls and callbacks are on the
 // protocol thread. A callback may run within the call, and runs within 3 s with
 // kUnavailable if the outcome cannot be determined; only a history query that
@@ -168,7 +171,9 @@ class TwinService {
 
   // A higher layer has yet to copy `count` replicated records to this node.
   // They count as missing segments, so the cluster is not repaired meanwhile.
-  virtual void set_missing_record_count(std::uint64_t count) = 0;
+  virtual void set_missing_record_count(
+      std::uint64_t count,
+      ReplicatedTable table = ReplicatedTable::kScenarios) = 0;
   // Writes an empty log record, so that this node is relieved if its disk is
   // slow. While a source holds the commit point, there may be no other record.
   virtual void probe_disk() = 0;

@@ -24,6 +24,8 @@
 // The one path by which readings of every format enter the twin.
 namespace twinwarp {
 
+class LateArchive;
+
 // A parsed request. Fill it through add_named_reading and
 // add_invalid, in order of index.
 struct IngestRequest {
@@ -63,6 +65,8 @@ struct IngestOutcome {
   Time commit_point = kMinTime;
   // Sorted by index.
   std::vector<Resend> resends;
+  // Why some late readings are not archived.
+  absl::Status archive_status;
   // Accounts for the refusals until the response exists.
   Quota::Reservation reservation;
 };
@@ -92,6 +96,9 @@ class ReadingAdmission {
  public:
   ReadingAdmission(TwinService& service, const Clock& clock,
                    WorkerPool& workers);
+
+  // Must precede the first request.
+  void set_late_archive(LateArchive& archive) { late_archive_ = &archive; }
 
   // Succeeds once every reading is durable or refused, and records the
   // refusals. Fails with kInvalidArgument for an invalid source or watermark,
@@ -129,7 +136,9 @@ class ReadingAdmission {
   // Submits the newest late reading of each sensor again, now with the
   // ResendOptions, because no slice knows whether another has a newer one.
   void submit_resends(const std::shared_ptr<Submission>& submission);
+  // Archives the late readings, and then calls send_outcome.
   void finish_submission(const std::shared_ptr<Submission>& submission);
+  void send_outcome(const std::shared_ptr<Submission>& submission);
   IngestOutcome create_outcome(Submission& submission) const;
   Refusal describe_refusal(const Submission& submission,
                            std::size_t position) const;
@@ -137,6 +146,7 @@ class ReadingAdmission {
   TwinService& service_;
   const Clock& clock_;
   WorkerPool& workers_;
+  LateArchive* late_archive_ = nullptr;
   const Time start_time_;
   const Duration max_ahead_;
   Quota pending_readings_{kMaxPendingReadingCount};
@@ -146,6 +156,7 @@ class ReadingAdmission {
   RefusalLog refusal_log_;
   std::uint64_t accepted_count_ = 0;
   std::uint64_t duplicate_count_ = 0;
+  std::uint64_t unarchived_count_ = 0;
 };
 
 }  // namespace twinwarp

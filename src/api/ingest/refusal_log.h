@@ -5,6 +5,7 @@
 #include <deque>
 #include <map>
 #include <nlohmann/json_fwd.hpp>
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -31,6 +32,9 @@ struct Refusal {
   std::uint32_t index = 0;
   RefusalCode code = RefusalCode::kInvalid;
   std::string message;
+  // Only for a sensor's reading with kTooLate: whether it is in the late
+  // archive.
+  std::optional<bool> is_archived;
 };
 
 // The refusals that one node has answered since it started: counts for each

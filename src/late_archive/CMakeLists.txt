@@ -1,0 +1,1 @@
+twinwarp_add_layer(late_archive DEPENDS twinwarp_twin)

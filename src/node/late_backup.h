@@ -1,0 +1,26 @@
+#pragma once
+
+// The pages of the late archive in a backup, each in a file that is named by
+// its key.
+
+#include <filesystem>
+#include <functional>
+
+#include "client/http_client.h"
+#include "storage/storage.h"
+
+namespace twinwarp {
+
+// Copies the pages that `backup_directory` lacks, and deletes those whose
+// readings are all in newer ones. Fails with kDataLoss if a file is damaged and
+// the cluster has no page of its range.
+absl::Status back_up_late_readings(
+    const ClientOptions& options, const std::filesystem::path& backup_directory,
+    Duration retry_timeout);
+
+// Writes a voter's copy of the readings through `end_time`.
+absl::Status restore_late_readings(
+    const std::filesystem::path& backup_directory, Time end_time,
+    const std::function<absl::Status(WriteBatch)>& write_durably);
+
+}  // namespace twinwarp
