@@ -61,12 +61,12 @@ void CoordinatorClient::send_call(Call call) {
     record_failure(status);
     routes_.check_route(target);
     if (coordinator_ == target) {
-      coordinator_ = (target + 1) % context_.get_voter_count();
+      coordinator_ = context_.voters.get_successor(target);
     }
     is_searching_ = true;
     retry_time_ = context_.get_running_time() +
                   std::max(RetryPolicy().initial_delay,
-                           context_.genesis.node_count() * kRetryDelayPerNode);
+                           context_.get_member_count() * kRetryDelayPerNode);
     waiting_calls_.push_back(call);
   });
 }

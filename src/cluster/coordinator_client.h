@@ -60,7 +60,7 @@ class CoordinatorClient {
 
   const NodeContext& context_;
   RouteFinder routes_{context_};
-  NodeIndex coordinator_ = 0;
+  NodeIndex coordinator_ = context_.voters.get_node(0);
   std::deque<Call> waiting_calls_;
   bool is_searching_ = false;
   // The time of the search's next call; kMaxTime while one is outstanding.

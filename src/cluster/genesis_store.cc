@@ -23,6 +23,8 @@ constexpr Duration kProbeTimeout = 500 * kMillisecond;
 constexpr Duration kFetchTimeout = 20 * kSecond;
 // The definition can be large, so it spreads over a tree of the node indexes.
 constexpr NodeIndex kDistributionFanOut = 8;
+// Node 0 is always a voter, so one of these has the genesis from the start.
+constexpr NodeIndex kRootCount = 5;
 constexpr Duration kParentTimeoutPerIndex = 100 * kMillisecond;
 
 absl::StatusOr<pb::Genesis> decode_genesis(std::string_view compressed) {
@@ -110,19 +112,18 @@ GenesisFetcher::GenesisFetcher(Messenger& messenger, TaskQueue& tasks,
 }
 
 void GenesisFetcher::probe_next_peer() {
-  const std::uint32_t voter_count = get_voter_count(node_count_);
   // A parent is silent while it loads the model. The deeper a node is, the
-  // longer it waits before it turns to the control nodes.
+  // longer it waits before it turns to the roots.
   const bool asks_parent =
-      self_ >= voter_count && tasks_.get_running_time() - parent_reply_time_ <
-                                  self_ * kParentTimeoutPerIndex;
-  // The links to all control nodes may be cut, so every other attempt goes to
+      self_ >= kRootCount && tasks_.get_running_time() - parent_reply_time_ <
+                                 self_ * kParentTimeoutPerIndex;
+  // The links to all roots may be cut, so every other attempt goes to
   // any node.
   ++attempt_count_;
   const NodeIndex peer =
-      asks_parent ? (self_ - voter_count) / kDistributionFanOut
+      asks_parent ? (self_ - kRootCount) / kDistributionFanOut
                   : (self_ + attempt_count_ / 2) %
-                        (attempt_count_ % 2 == 0 ? voter_count : node_count_);
+                        (attempt_count_ % 2 == 0 ? kRootCount : node_count_);
   pb::GenesisRequest request;
   request.set_is_probe(true);
   messenger_.call_peer<pb::GenesisReply>(

@@ -14,6 +14,7 @@
 #include "cluster/timeout_backoff.h"
 #include "cluster/timeouts.h"
 #include "cluster/version_recorder.h"
+#include "cluster/voter_set.h"
 #include "model/partitioned_model.h"
 #include "rpc/hedged_call.h"
 #include "rpc/messenger.h"
@@ -54,10 +55,9 @@ struct NodeContext {
   Duration get_silent_link_timeout() const {
     return extend_timeout(kSilentLinkTimeout);
   }
-  std::uint32_t get_voter_count() const {
-    return twinwarp::get_voter_count(genesis.node_count());
-  }
-  std::uint32_t get_quorum_size() const { return get_voter_count() / 2 + 1; }
+  // Includes the nodes that were added since the cluster's creation.
+  std::uint32_t get_member_count() const { return member_count; }
+  std::uint32_t get_quorum_size() const { return voters.get_quorum_size(); }
   std::uint32_t get_replica_count() const {
     return twinwarp::get_replica_count(genesis.node_count());
   }
@@ -111,7 +111,9 @@ struct NodeContext {
     }
   }
 
-  void record_member_disks(const pb::Configuration& configuration) const {
+  void record_members(const pb::Configuration& configuration) const {
+    member_count =
+        std::max<std::uint32_t>(member_count, configuration.members_size());
     for (const pb::Member& member : configuration.members()) {
       network.get_disk_owners().set_member_disk(member.index(),
                                                 member.disk_id());
@@ -133,6 +135,8 @@ struct NodeContext {
   TimeoutBackoff& backoff;
   VersionRecorder& versions;
   ModelStore& models;
+  const VoterSet voters{genesis};
+  mutable std::uint32_t member_count = genesis.node_count();
 };
 
 }  // namespace twinwarp

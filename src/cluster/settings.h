@@ -68,11 +68,6 @@ inline Duration get_max_hold(const pb::Settings& settings,
                                                     : entry->second;
 }
 
-// Nodes 0 to get_voter_count() - 1 are the control nodes.
-inline std::uint32_t get_voter_count(std::uint32_t node_count) {
-  return node_count == 1 ? 1 : 5;
-}
-
 inline std::uint32_t get_replica_count(std::uint32_t node_count) {
   return node_count == 1 ? 1 : 3;
 }

@@ -9,6 +9,7 @@
 #include "cluster/genesis_store.h"
 #include "cluster/revision.pb.h"
 #include "cluster/settings.h"
+#include "cluster/voter_set.h"
 
 namespace twinwarp {
 namespace {
@@ -135,11 +136,11 @@ absl::Status VersionRecorder::prepare_revision(RevisionId id,
 // A quorum of the control nodes has each revision that a switch has chosen.
 void VersionRecorder::fetch_revision(RevisionId id, NodeIndex source) {
   if (std::exchange(is_preparing_, true)) return;
-  const std::uint32_t voter_count = get_voter_count(genesis_.node_count());
-  const std::uint32_t position = failed_fetch_count_ % (voter_count + 1);
-  const std::uint32_t pass = failed_fetch_count_ / (voter_count + 1);
+  const VoterSet voters(genesis_);
+  const std::uint32_t position = failed_fetch_count_ % (voters.size() + 1);
+  const std::uint32_t pass = failed_fetch_count_ / (voters.size() + 1);
   const NodeIndex peer =
-      position == 0 ? source : (node_ + position) % voter_count;
+      position == 0 ? source : voters.get_node(node_ + position);
   const NodeIndex relay = pass / 2 % genesis_.node_count();
   pb::RevisionRequest request;
   request.set_id(id);

@@ -63,7 +63,7 @@ void CommitReader::start_epoch() {
   const NodeIndex self = context_.get_index();
   const NodeIndex coordinator = view_.configuration.coordinator();
   voters_.clear();
-  for (NodeIndex voter = 0; voter < context_.get_voter_count(); ++voter) {
+  for (const NodeIndex voter : context_.voters) {
     if (voter != coordinator) voters_.push_back(voter);
   }
   // A voter asks itself; the other nodes spread their requests evenly.

@@ -25,7 +25,7 @@ class ReadMeter {
         context_.get_settings().lateness() < kSecond / 2;
     if (rate_ < (has_frequent_waves ? kMaxRate : 2 * kMaxRate)) return 0;
     // The nodes ask again one after another.
-    const Duration node_count = context_.genesis.node_count();
+    const Duration node_count = context_.get_member_count();
     const Duration period = std::max(kSecond, node_count * kPeriodPerNode);
     return period / 2 + period * node / node_count;
   }

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <utility>
 
+#include "cluster/voter_set.h"
 #include "consensus/register.pb.h"
 #include "transport/network.h"
 
@@ -19,17 +20,23 @@ inline auto get_order(const pb::Version& version) {
   return std::pair(version.ballot(), version.sequence());
 }
 
-inline pb::CrashVector create_crash_vector(std::uint32_t voter_count) {
+inline pb::CrashVector create_crash_vector(const VoterSet& voters) {
   pb::CrashVector vector;
-  for (std::uint32_t index = 0; index < voter_count; ++index) {
+  for (const NodeIndex voter : voters) {
+    vector.add_voters(voter);
     vector.add_generations();
   }
   return vector;
 }
 
+inline int get_voter_rank(const pb::CrashVector& vector, NodeIndex voter) {
+  const VoterSet voters(vector.generations_size(), vector.voters());
+  return static_cast<int>(voters.get_rank(voter));
+}
+
 inline const pb::Generation& get_generation(const pb::CrashVector& vector,
                                             NodeIndex voter) {
-  return vector.generations(static_cast<int>(voter));
+  return vector.generations(get_voter_rank(vector, voter));
 }
 
 // Returns whether `vector` changed.
@@ -38,7 +45,7 @@ inline bool raise_generation(pb::CrashVector& vector, NodeIndex voter,
   if (get_order(generation) <= get_order(get_generation(vector, voter))) {
     return false;
   }
-  *vector.mutable_generations(static_cast<int>(voter)) = generation;
+  *vector.mutable_generations(get_voter_rank(vector, voter)) = generation;
   return true;
 }
 

@@ -17,7 +17,7 @@ Proposer::Proposer(const NodeContext& context, ClockObserver on_clock_sample,
       on_clock_sample_(std::move(on_clock_sample)),
       on_elected_(std::move(on_elected)),
       highest_ballot_(minimum_ballot),
-      crash_vector_(create_crash_vector(context.get_voter_count())) {
+      crash_vector_(create_crash_vector(context.voters)) {
   // The poll keeps a node that hears nobody from deposing a live coordinator.
   request_grants(Phase::kPoll, pb::PollRequest());
 }
@@ -30,7 +30,7 @@ void Proposer::tick() {
        get_responsive_voters().size() < context_.get_quorum_size())) {
     has_failed_ = true;
   } else if (phase_ == Phase::kAccept) {
-    for (NodeIndex voter = 0; voter < voters_.size(); ++voter) {
+    for (const NodeIndex voter : context_.voters) {
       if (context_.get_running_time() >= voters_[voter].next_send_time ||
           needs_accept(voters_[voter])) {
         send_accept(voter);
@@ -66,13 +66,13 @@ void Proposer::write_state(absl::FunctionRef<void(pb::ControlState&)> modify,
   if (state_.configuration().epoch() != epoch) value_.clear_batch_counts();
   value_.mutable_version()->set_sequence(value_.version().sequence() + 1);
   *value_.mutable_state_version() = value_.version();
-  for (VoterLink& link : voters_) link.has_state = false;
+  for (auto& [voter, link] : voters_) link.has_state = false;
   confirm_leadership(std::move(done));
 }
 
 void Proposer::confirm_leadership(std::function<void()> done) {
   waiters_.push_back({++round_, context_.get_running_time(), std::move(done)});
-  for (NodeIndex voter = 0; voter < voters_.size(); ++voter) {
+  for (const NodeIndex voter : context_.voters) {
     if (needs_accept(voters_[voter])) send_accept(voter);
   }
 }
@@ -95,8 +95,7 @@ bool Proposer::needs_accept(const VoterLink& link) const {
 std::vector<NodeIndex> Proposer::get_responsive_voters() const {
   std::vector<NodeIndex> responsive;
   const Time now = context_.get_running_time();
-  for (NodeIndex voter = 0; voter < voters_.size(); ++voter) {
-    const VoterLink& link = voters_[voter];
+  for (const auto& [voter, link] : voters_) {
     if (link.grant && now - link.grant_time <= context_.get_call_timeout() &&
         is_reply_current(*link.grant, voter, crash_vector_)) {
       responsive.push_back(voter);
@@ -110,8 +109,8 @@ void Proposer::request_grants(Phase phase, const Request& request) {
   phase_ = phase;
   phase_start_time_ = context_.get_running_time();
   refusal_count_ = 0;
-  voters_.assign(context_.get_voter_count(), {});
-  for (NodeIndex voter = 0; voter < voters_.size(); ++voter) {
+  for (const NodeIndex voter : context_.voters) voters_[voter] = {};
+  for (const NodeIndex voter : context_.voters) {
     context_.messenger.call_peer<pb::VoterReply>(
         voter, Lane::kLive, request, context_.get_call_timeout(),
         lifetime_.guard_callback(
@@ -152,8 +151,8 @@ void Proposer::record_grant(NodeIndex voter,
 // Otherwise only an accept request would tell them, and the election may need
 // their votes.
 void Proposer::notify_superseded_voters() const {
-  for (NodeIndex voter = 0; voter < voters_.size(); ++voter) {
-    const auto& grant = voters_[voter].grant;
+  for (const auto& [voter, link] : voters_) {
+    const auto& grant = link.grant;
     if (!grant || is_reply_current(*grant, voter, crash_vector_)) continue;
     pb::SupersededNotice notice;
     *notice.mutable_generation() = get_generation(crash_vector_, voter);
@@ -163,8 +162,7 @@ void Proposer::notify_superseded_voters() const {
 
 std::uint32_t Proposer::count_grants(std::uint64_t round) const {
   std::uint32_t count = 0;
-  for (NodeIndex voter = 0; voter < voters_.size(); ++voter) {
-    const VoterLink& link = voters_[voter];
+  for (const auto& [voter, link] : voters_) {
     if (link.grant && link.granted_round >= round &&
         is_reply_current(*link.grant, voter, crash_vector_)) {
       ++count;
@@ -175,9 +173,8 @@ std::uint32_t Proposer::count_grants(std::uint64_t round) const {
 
 void Proposer::start_prepare() {
   // Ballots of different nodes differ modulo the number of voters.
-  const std::uint64_t voter_count = voters_.size();
   ballot_ = highest_ballot_ + 1;
-  while (ballot_ % voter_count != context_.get_index()) ++ballot_;
+  while (context_.voters.get_node(ballot_) != context_.get_index()) ++ballot_;
   pb::PrepareRequest request;
   request.set_ballot(ballot_);
   request_grants(Phase::kPrepare, request);
@@ -186,7 +183,7 @@ void Proposer::start_prepare() {
 void Proposer::start_accept() {
   const pb::RegisterValue* newest = nullptr;
   std::set<NodeIndex> skipped_voters;
-  for (const VoterLink& link : voters_) {
+  for (const auto& [voter, link] : voters_) {
     if (!link.grant) continue;
     skipped_voters.insert(link.grant->skipped_voters().begin(),
                           link.grant->skipped_voters().end());
@@ -211,7 +208,7 @@ void Proposer::start_accept() {
   value_.mutable_version()->set_ballot(ballot_);
   phase_ = Phase::kAccept;
   phase_start_time_ = context_.get_running_time();
-  voters_.assign(voters_.size(), {});
+  for (auto& [voter, link] : voters_) link = {};
   write_state([](pb::ControlState&) {}, std::move(on_elected_));
 }
 
@@ -262,7 +259,7 @@ void Proposer::handle_accept_reply(NodeIndex voter, std::uint64_t round,
          count_grants(waiters_.front().round) >= context_.get_quorum_size()) {
     const Waiter waiter = std::move(waiters_.front());
     waiters_.pop_front();
-    for (VoterLink& other : voters_) {
+    for (auto& [index, other] : voters_) {
       other.is_in_quorum = other.granted_round >= waiter.round;
     }
     waiter.done();

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <deque>
 #include <functional>
+#include <map>
 #include <optional>
 #include <span>
 #include <vector>
@@ -105,7 +106,7 @@ class Proposer {
   std::optional<Time> lowest_watermark_;
   // Counts writes and confirmations.
   std::uint64_t round_ = 0;
-  std::vector<VoterLink> voters_;
+  std::map<NodeIndex, VoterLink> voters_;
   std::deque<Waiter> waiters_;
   Lifetime lifetime_;
 };

@@ -30,8 +30,7 @@ void write_initial_register(const pb::Genesis& genesis, Time commit_time,
   pb::VoterState voter;
   voter.set_promised_ballot(state.configuration().epoch());
   voter.mutable_value()->set_commit_time(commit_time);
-  *voter.mutable_crash_vector() =
-      create_crash_vector(get_voter_count(genesis.node_count()));
+  *voter.mutable_crash_vector() = create_crash_vector(VoterSet(genesis));
   write_voter_record(voter, &state, batch);
 }
 
@@ -44,11 +43,10 @@ void serve_empty_voter(Messenger& messenger) {
 Voter::Voter(const NodeContext& context, SteadyClock read_steady_time)
     : context_(context), read_steady_time_(std::move(read_steady_time)) {
   if (!read_voter_record(context.storage, state_, control_state_)) {
-    *state_.mutable_crash_vector() =
-        create_crash_vector(context.get_voter_count());
+    *state_.mutable_crash_vector() = create_crash_vector(context.voters);
   }
   disk_owners_.adopt_table(control_state_.disk_owners());
-  context.record_member_disks(control_state_.configuration());
+  context.record_members(control_state_.configuration());
   context.storage.add_damage_listener([this] { store_state(true); });
 
   Messenger& messenger = context.messenger;
@@ -120,7 +118,7 @@ void Voter::tick() {
   const Time now = context_.get_running_time();
   if (now < next_rejoin_request_time_) return;
   next_rejoin_request_time_ = now + kRejoinInterval;
-  for (NodeIndex peer = 0; peer < context_.get_voter_count(); ++peer) {
+  for (const NodeIndex peer : context_.voters) {
     if (peer != context_.get_index() && rejoin_calls_.insert(peer).second) {
       send_rejoin_request(peer, false);
     }
@@ -129,8 +127,8 @@ void Voter::tick() {
 
 std::vector<NodeIndex> Voter::list_unread_peers() const {
   std::vector<NodeIndex> unread;
-  for (NodeIndex peer = 0; !is_voting_ && peer < context_.get_voter_count();
-       ++peer) {
+  if (is_voting_) return unread;
+  for (const NodeIndex peer : context_.voters) {
     if (peer != context_.get_index() && find_rejoin_reply(peer) == nullptr) {
       unread.push_back(peer);
     }
@@ -151,7 +149,7 @@ std::vector<NodeIndex> Voter::list_awaited_peers() const {
 
 std::uint32_t Voter::count_disks() const {
   std::uint32_t count = state_.has_value() ? 1 : 0;
-  for (NodeIndex peer = 0; peer < context_.get_voter_count(); ++peer) {
+  for (const NodeIndex peer : context_.voters) {
     const pb::VoterReply* reply = find_rejoin_reply(peer);
     count += reply != nullptr && reply->voter().has_value() ? 1 : 0;
   }
@@ -172,7 +170,7 @@ std::string Voter::describe_problem() const {
         fmt::join(awaited, ", "));
   }
   std::vector<NodeIndex> missing;
-  for (NodeIndex peer = 0; peer < context_.get_voter_count(); ++peer) {
+  for (const NodeIndex peer : context_.voters) {
     const pb::VoterReply* reply = find_rejoin_reply(peer);
     if (peer == context_.get_index()
             ? !state_.has_value()
@@ -307,7 +305,7 @@ void Voter::start_rejoin() {
   // Otherwise can_resume_voting would skip them again.
   if (!std::exchange(skipped_peers_, {}).empty()) voting_record_.reset();
   pb::Generation& own = *state_.mutable_crash_vector()->mutable_generations(
-      static_cast<int>(context_.get_index()));
+      get_voter_rank(state_.crash_vector(), context_.get_index()));
   // Safety needs only the increment. Wall-clock makes it rare that an earlier
   // incarnation, which reached a minority only, has the higher generation.
   own.set_counter(std::max<std::int64_t>(own.counter() + 1,
@@ -411,7 +409,7 @@ bool Voter::can_resume_voting() const {
 
 bool Voter::has_read_voting_quorum() const {
   std::uint32_t voting_count = 0;
-  for (NodeIndex peer = 0; peer < context_.get_voter_count(); ++peer) {
+  for (const NodeIndex peer : context_.voters) {
     if (const pb::VoterReply* reply = find_rejoin_reply(peer)) {
       voting_count += reply->is_voting() ? 1 : 0;
     }

@@ -253,14 +253,14 @@ void ControlNode::end_epoch() {
   if (!coordinator_->should_continue()) {
     // Different delays keep two candidates from colliding again.
     next_election_time_ +=
-        context_.get_heartbeat_interval() * (2 + context_.get_index()) / 8;
+        context_.get_heartbeat_interval() *
+        (2 + context_.voters.get_rank(context_.get_index())) / 8;
     if (coordinator_->has_resigned()) {
       next_election_time_ += 4 * context_.get_failure_timeout();
     }
-    for (NodeIndex voter = 0;
-         coordinator_->has_ballot() && voter < context_.get_voter_count();
-         ++voter) {
-      context_.messenger.send_message(voter, pb::Resignation());
+    for (const NodeIndex voter : context_.voters) {
+      if (coordinator_->has_ballot())
+        context_.messenger.send_message(voter, pb::Resignation());
     }
   }
   for (const StatusCallback& fail : std::exchange(unconfirmed_replies_, {}))
@@ -274,11 +274,14 @@ bool ControlNode::is_election_due() const {
     return false;
   }
   const NodeIndex self = context_.get_index();
-  const NodeIndex count = context_.get_voter_count();
-  const NodeIndex leader = voter_.get_leader().value_or(count - 1);
+  const VoterSet& voters = context_.voters;
+  const NodeIndex count = voters.size();
+  const NodeIndex leader =
+      voter_.get_leader().value_or(voters.get_node(count - 1));
   if (voter_.get_leader() == self) return true;
   // The leader's successors stand one after another.
-  const NodeIndex rank = (self + count - leader - 1) % count;
+  const NodeIndex rank =
+      (voters.get_rank(self) + count - voters.get_rank(leader) - 1) % count;
   return voter_.get_leader_silence() >=
          context_.get_failure_timeout(leader) +
              rank * context_.get_heartbeat_interval() / 3;

@@ -340,6 +340,7 @@ void Coordinator::start_recovery() {
   last_tick_time_ = clock_.get_time();
   configuration_.set_epoch(proposer_.get_ballot());
   configuration_.set_coordinator(context_.get_index());
+  *configuration_.mutable_voters() = context_.genesis.voters();
   membership_.set_lost_nodes(get_lost_nodes());
   std::uint32_t active_count = 0;
   for (pb::Member& member : membership_.finish_health_check(

@@ -59,7 +59,7 @@ pb::ClusterStatus Coordinator::get_status() const {
                     status.now() - status.commit_point() <
                         std::max(kCurrentSourceLag,
                                  context_.get_settings().lateness() + kSecond);
-  for (NodeIndex voter = 0; voter < context_.get_voter_count(); ++voter) {
+  for (const NodeIndex voter : context_.voters) {
     is_healthy &= !is_participant(configuration_, voter) ||
                   std::binary_search(voters.begin(), voters.end(), voter);
   }
@@ -110,7 +110,7 @@ void Coordinator::add_warnings(pb::ClusterStatus& status) const {
           member.index()));
     } else if (member.state() == pb::Member::EVICTED &&
                (!drained.contains(member.index()) ||
-                member.index() < context_.get_voter_count())) {
+                context_.voters.contains_node(member.index()))) {
       status.add_warnings(fmt::format("node {} is evicted", member.index()));
     }
   }

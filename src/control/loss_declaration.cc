@@ -62,7 +62,7 @@ void send_declaration(const NodeContext& context,
           const absl::StatusOr<Reply>& reply) {
         if (*pending) std::exchange(*pending, nullptr)(reply);
       };
-  for (NodeIndex voter = 0; voter < context.get_voter_count(); ++voter) {
+  for (const NodeIndex voter : context.voters) {
     if (voter == request.node() || voter == context.get_index()) continue;
     relay_declaration<Reply>(context, voter, request, finish_once);
   }
@@ -124,10 +124,8 @@ void declare_node_lost(const NodeContext& context,
       [=, &context, &coordinator, done = std::move(done)](absl::Status status) {
         status.Update(check_awaited());
         if (!status.ok()) return done(status);
-        const NodeIndex voter_count = context.get_voter_count();
-        for (NodeIndex voter = 0; node < voter_count && voter < voter_count;
-             ++voter) {
-          if (voter != node)
+        for (const NodeIndex voter : context.voters) {
+          if (voter != node && context.voters.contains_node(node))
             notify_voter(context, voter, node, command_id, check_awaited);
         }
         record_declaration(context, coordinator, node, deadline, check_awaited,

@@ -31,8 +31,8 @@ void apply_revision(const NodeContext& context, CoordinatorClient& coordinator,
   request.set_parent_id(revision.parent_id());
   context.versions.record_revision(std::move(revision));
   // Each request costs the coordinator a call to every node.
-  const Duration interval = std::max(
-      kMinSwitchPollInterval, context.genesis.node_count() * kMillisecond);
+  const Duration interval = std::max(kMinSwitchPollInterval,
+                                     context.get_member_count() * kMillisecond);
   run_with_retries<pb::VersionSwitch>(
       context.tasks,
       RetrySchedule({interval, interval},
@@ -131,7 +131,7 @@ void RevisionSwitcher::start_round(Step step) {
   for (const auto state :
        {pb::Member::ACTIVE, pb::Member::DRAINED, pb::Member::RELIEVED}) {
     for (const pb::Member& member : configuration.members()) {
-      const bool is_voter = member.index() < context_.get_voter_count();
+      const bool is_voter = context_.voters.contains_node(member.index());
       const bool is_needed =
           state == pb::Member::ACTIVE ||
           (is_voter && voter_count < context_.get_quorum_size());

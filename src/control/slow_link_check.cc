@@ -31,7 +31,7 @@ void check_fast_quorum(const NodeContext& context, NodeIndex caller,
         if (--counts->pending_count == 0)
           reply(absl::UnavailableError("no quorum answers this node fast"));
       };
-  for (NodeIndex voter = 0; voter < context.get_voter_count(); ++voter) {
+  for (const NodeIndex voter : context.voters) {
     if (voter == caller || voter == context.get_index()) continue;
     ++counts->pending_count;
     context.messenger.call_peer<pb::PingReply>(
@@ -61,11 +61,11 @@ void check_own_links(const NodeContext& context,
     if (!reply.ok() || std::exchange(*is_decided, true) ||
         context.get_running_time() <= deadline)
       return;
-    for (NodeIndex voter = 0; voter < context.get_voter_count(); ++voter)
+    for (const NodeIndex voter : context.voters)
       context.messenger.send_message(voter, pb::SlowLinksNotice());
     on_slow();
   };
-  for (NodeIndex voter = 0; voter < context.get_voter_count(); ++voter) {
+  for (const NodeIndex voter : context.voters) {
     if (voter == context.get_index()) continue;
     context.messenger.call_peer<pb::Empty>(
         voter, Lane::kLive, pb::FastQuorumRequest(),

@@ -72,8 +72,8 @@ SeriesRegistry::SeriesRegistry(const NodeContext& context)
              const Callback<pb::SeriesClaims>& reply) {
         reply(store_.read_page(request.after_key()));
       });
-  if (context.get_index() >= context.get_voter_count()) return;
-  for (NodeIndex voter = 0; voter < context.get_voter_count(); ++voter) {
+  if (!context.voters.contains_node(context.get_index())) return;
+  for (const NodeIndex voter : context.voters) {
     if (voter != context.get_index()) copy_claims(voter);
   }
 }
@@ -95,14 +95,13 @@ void SeriesRegistry::list_claims(const Callback<pb::SeriesClaims>& done) {
     if (status.ok() && ++listing->success_count == quorum_size) {
       consecutive_failure_count_ = 0;
       done(listing->claims);
-    } else if (!status.ok() &&
-               ++listing->failure_count ==
-                   context_.get_voter_count() - quorum_size + 1) {
+    } else if (!status.ok() && ++listing->failure_count ==
+                                   context_.voters.size() - quorum_size + 1) {
       ++consecutive_failure_count_;
       done(status);
     }
   };
-  for (NodeIndex voter = 0; voter < context_.get_voter_count(); ++voter) {
+  for (const NodeIndex voter : context_.voters) {
     const std::vector<PeerRoute> routes = list_routes(voter);
     read_pages(routes[consecutive_failure_count_ % routes.size()], "",
                std::bind_front(&ClaimListing::add_page, listing),
@@ -125,8 +124,7 @@ void SeriesRegistry::run_round(const pb::SeriesClaims& claims,
         if (!round->done) return;
         const std::uint32_t quorum_size = context_.get_quorum_size();
         if (!result.ok()) {
-          if (++round->failure_count + quorum_size <=
-              context_.get_voter_count())
+          if (++round->failure_count + quorum_size <= context_.voters.size())
             return;
           ++consecutive_failure_count_;
           return std::exchange(round->done, nullptr)(result.status());
@@ -137,13 +135,13 @@ void SeriesRegistry::run_round(const pb::SeriesClaims& claims,
         if (round->replies.size() < quorum_size) return;
         consecutive_failure_count_ = 0;
         if (round->decide_owners(quorum_size) ||
-            round->replies.size() == context_.get_voter_count()) {
+            round->replies.size() == context_.voters.size()) {
           return round->finish_round();
         }
         context_.tasks.schedule_timer(kContestedClaimTimeout,
                                       [round] { round->finish_round(); });
       };
-  for (NodeIndex voter = 0; voter < context_.get_voter_count(); ++voter) {
+  for (const NodeIndex voter : context_.voters) {
     send_hedged_call<pb::SeriesClaims>(context_.messenger, list_routes(voter),
                                        claims, kRequestTimeout, handle_reply);
   }

@@ -3,12 +3,12 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <numeric>
 #include <set>
 #include <utility>
 
 #include "cluster/control.pb.h"
 #include "cluster/settings.h"
+#include "cluster/voter_set.h"
 #include "rpc/retry.h"
 
 namespace twinwarp {
@@ -24,9 +24,8 @@ constexpr Duration kRepairInterval = 20 * kSecond;
 constexpr Duration kRepairRetryDelay = 50 * kMillisecond;
 
 std::vector<NodeIndex> list_voters(const pb::Genesis& genesis) {
-  std::vector<NodeIndex> voters(get_voter_count(genesis.node_count()));
-  std::iota(voters.begin(), voters.end(), 0);
-  return voters;
+  const VoterSet voters(genesis);
+  return {voters.begin(), voters.end()};
 }
 
 }  // namespace

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <set>
 
-#include "cluster/settings.h"
+#include "cluster/voter_set.h"
 #include "placement/placement.h"
 
 namespace twinwarp {
@@ -31,7 +31,7 @@ pb::DiskOwnerTable update_disk_owners(std::uint64_t cluster_id,
     std::set<std::uint64_t> disk_ids;
     // A control node's first disk has the id 0, and an earlier release has not
     // recorded its replacement.
-    if (member.index() < get_voter_count(next.members_size())) disk_ids = {0};
+    if (VoterSet(next).contains_node(member.index())) disk_ids = {0};
     if (const pb::Member* earlier = find_member(previous, member.index());
         earlier != nullptr && earlier->incarnation() != 0) {
       disk_ids.insert(earlier->disk_id());

@@ -19,8 +19,8 @@ void check_cluster_joinable(const NodeContext& context, StatusCallback done) {
     std::uint32_t reply_count;
     StatusCallback done;
   };
-  const auto poll = std::make_shared<Poll>(
-      Poll{context.get_voter_count(), 0, std::move(done)});
+  const auto poll =
+      std::make_shared<Poll>(Poll{context.voters.size(), 0, std::move(done)});
   // Only a node of the same cluster answers a ping.
   const auto record_reply = [&context, poll](const auto& reply) {
     const std::uint32_t quorum_size = context.get_quorum_size();
@@ -33,7 +33,7 @@ void check_cluster_joinable(const NodeContext& context, StatusCallback done) {
   };
   // Successive checks use other relays.
   const std::uint64_t attempt = context.get_running_time() / kMillisecond;
-  for (NodeIndex voter = 0; voter < context.get_voter_count(); ++voter) {
+  for (const NodeIndex voter : context.voters) {
     send_hedged_call<pb::PingReply>(
         context.messenger, context.list_routes(voter, attempt),
         pb::PingRequest(), context.get_call_timeout(), record_reply);

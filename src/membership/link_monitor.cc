@@ -117,7 +117,7 @@ void LinkMonitor::share_links(const std::vector<NodePair>& broken) {
     entry.set_second(link.second);
     entry.set_quarantine_duration(links_.at(link).quarantine.duration);
   }
-  for (NodeIndex voter = 0; voter < context_.get_voter_count(); ++voter) {
+  for (const NodeIndex voter : context_.voters) {
     if (voter != context_.get_index())
       context_.messenger.send_message(voter, message);
   }

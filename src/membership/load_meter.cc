@@ -34,7 +34,7 @@ void LoadMeter::tick() {
       divide_durations(std::exchange(tick_delay_, 0), window);
   utilization_ = cpu_share_ + delay_share;
   starvation_.record_window(delay_share, cpu_share_);
-  if (context_.genesis.node_count() >= kLargeClusterNodeCount) {
+  if (context_.get_member_count() >= kLargeClusterNodeCount) {
     stalls_.record_window(delay_share, cpu_share_);
   }
 }

@@ -258,7 +258,7 @@ void Membership::relieve_node(NodeIndex node) {
   if (count_relieved() >= kMaxFaultCount) return;
   // A large cluster loses more by a premature return than it gains by the node.
   const int factor =
-      context_.genesis.node_count() >= kLargeClusterNodeCount ? 40 : 1;
+      context_.get_member_count() >= kLargeClusterNodeCount ? 40 : 1;
   relief.start_period(now, factor * kInitialRelief, factor * kReliefLimit);
   spdlog::warn("node {} is slow or its disk is full: relieved for {}", node,
                format_duration(relief.duration));
@@ -455,7 +455,7 @@ bool Membership::is_recent(Time time) const {
 
 bool Membership::is_joining(const Node& node) const {
   return is_recent(node.join_time +
-                   context_.genesis.node_count() * kJoinIntervalPerNode) &&
+                   context_.get_member_count() * kJoinIntervalPerNode) &&
          (node.is_evicted ||
           node.joining_incarnation != node.member.incarnation());
 }
@@ -506,7 +506,7 @@ Duration Membership::get_absence_timeout() const {
   constexpr Duration kMaxFactor = 12;
   return grace_period *
          std::min<Duration>(kMaxFactor, context_.genesis.node_count() /
-                                            context_.get_voter_count());
+                                            context_.voters.size());
 }
 
 bool Membership::is_responsive(NodeIndex index, bool ignores_quarantine) const {

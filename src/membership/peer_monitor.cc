@@ -79,7 +79,7 @@ void PeerMonitor::tick(bool has_disk_problem) {
   report.mutable_failed_transfer_peers()->Add(failed_transfer_peers_.begin(),
                                               failed_transfer_peers_.end());
   report.set_is_degraded(has_disk_problem);
-  for (NodeIndex voter = 0; voter < context_.get_voter_count(); ++voter) {
+  for (const NodeIndex voter : context_.voters) {
     context_.messenger.send_message(voter, report);
   }
   // The first report usually ends the epoch.
@@ -88,7 +88,7 @@ void PeerMonitor::tick(bool has_disk_problem) {
   relayed.set_sender(context_.get_index());
   relayed.set_coordinator(configuration_.coordinator());
   *relayed.mutable_report() = std::move(report);
-  context_.messenger.send_message(report_count_ % context_.get_voter_count(),
+  context_.messenger.send_message(context_.voters.get_node(report_count_),
                                   relayed);
 }
 
@@ -134,7 +134,7 @@ void PeerMonitor::check_peer(NodeIndex peer, Watch& watch) {
   report.set_node(peer);
   report.set_duration(wait);
   report.set_incarnation(find_member(configuration_, peer)->incarnation());
-  for (NodeIndex voter = 0; voter < context_.get_voter_count(); ++voter) {
+  for (const NodeIndex voter : context_.voters) {
     context_.messenger.send_message(voter, report);
   }
 }

@@ -10,6 +10,7 @@
 #include "base/files.h"
 #include "base/retry_policy.h"
 #include "base/system_clock.h"
+#include "cluster/voter_set.h"
 #include "node/credentials.h"
 #include "node/genesis.h"
 #include "node/secrets.h"
@@ -246,8 +247,8 @@ absl::Status send_genesis(const ClusterConfig& config,
   // parallel.
   TWINWARP_RETURN_IF_ERROR(send_until_stored(0));
   std::vector<std::future<absl::Status>> results;
-  for (NodeIndex node = 1; node < get_voter_count(genesis.node_count());
-       ++node) {
+  for (const NodeIndex node : VoterSet(genesis)) {
+    if (node == 0) continue;
     results.push_back(std::async(std::launch::async, send_until_stored, node));
   }
   absl::Status status;

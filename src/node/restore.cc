@@ -316,7 +316,7 @@ absl::Status restore_node(const BackupArchive& archive,
   state.set_backup_time(time);
   WriteBatch batch;
   write_genesis(genesis, node, batch);
-  const bool is_voter = node < get_voter_count(genesis.node_count());
+  const bool is_voter = VoterSet(genesis).contains_node(node);
   if (is_voter) {
     write_initial_register(genesis, time, state, batch);
     TWINWARP_ASSIGN_OR_RETURN(const pb::SeriesClaims claims,

@@ -5,7 +5,7 @@
 #include <utility>
 
 #include "base/check.h"
-#include "cluster/settings.h"
+#include "cluster/voter_set.h"
 
 namespace twinwarp {
 namespace {
@@ -15,15 +15,18 @@ constexpr std::size_t kTreeFanOut = 10;
 // Waves take much of a control node's core in a large cluster, and so does a
 // share of a large plant. With few LPs for each node, an even split is worth
 // more. See journal/large-plant-lag.md.
-void erase_dedicated_nodes(std::uint32_t member_count, LpIndex lp_count,
+void erase_dedicated_nodes(const pb::Configuration& configuration,
+                           LpIndex lp_count,
                            std::vector<NodeIndex>& sorted_nodes) {
   constexpr LpIndex kMinLpsPerMember = 16;
-  const std::uint32_t voter_count = get_voter_count(member_count);
-  const auto end = std::ranges::lower_bound(sorted_nodes, voter_count);
+  const std::uint32_t member_count = configuration.members_size();
+  const VoterSet voters(configuration);
+  std::vector<NodeIndex> others;
+  std::ranges::set_difference(sorted_nodes, voters, std::back_inserter(others));
   if (member_count >= kLargeClusterNodeCount &&
       lp_count >= kMinLpsPerMember * member_count &&
-      sorted_nodes.end() - end >= voter_count) {
-    sorted_nodes.erase(sorted_nodes.begin(), end);
+      others.size() >= voters.size()) {
+    sorted_nodes = std::move(others);
   }
 }
 
@@ -34,7 +37,7 @@ std::vector<NodeIndex> list_ring_nodes(const pb::Configuration& configuration,
   for (const pb::Member& member : configuration.members()) {
     if (member.state() == pb::Member::ACTIVE) nodes.push_back(member.index());
   }
-  erase_dedicated_nodes(configuration.members_size(), lp_count, nodes);
+  erase_dedicated_nodes(configuration, lp_count, nodes);
   return nodes;
 }
 
@@ -69,26 +72,33 @@ std::vector<NodeIndex> assign_homes(const pb::Configuration& previous,
 
 // In breadth-first order.
 std::vector<NodeIndex> list_tree_nodes(const pb::Configuration& configuration) {
-  const auto& members = configuration.members();
-  const int voter_count = static_cast<int>(get_voter_count(members.size()));
+  const VoterSet voters(configuration);
+  std::vector<const pb::Member*> members(
+      configuration.members().pointer_begin(),
+      configuration.members().pointer_end());
+  std::ranges::stable_partition(members, [&](const pb::Member* member) {
+    return voters.contains_node(member->index());
+  });
+  const int voter_count = static_cast<int>(voters.size());
+  const int last_index = configuration.members_size() - 1;
   std::vector<NodeIndex> order = {configuration.coordinator()};
   // The last leaf fills each gap. Closing it by a shift would give most nodes
   // new neighbors, to which they would have to connect during the recovery.
-  for (int high = members.size() - 1, low = voter_count; low <= high; --high) {
+  for (int high = last_index, low = voter_count; low <= high; --high) {
     int index = high;
-    while (members[index].state() != pb::Member::ACTIVE && low < high) {
+    while (members[index]->state() != pb::Member::ACTIVE && low < high) {
       index = low++;
     }
-    if (members[index].state() == pb::Member::ACTIVE) {
-      order.push_back(members[index].index());
+    if (members[index]->state() == pb::Member::ACTIVE) {
+      order.push_back(members[index]->index());
     }
   }
   // Control nodes, which have other work, and nodes that may be slow or about
   // to leave come last, as leaves.
   for (const auto state :
        {pb::Member::ACTIVE, pb::Member::RELIEVED, pb::Member::DRAINED}) {
-    for (int index = members.size() - 1; index >= 0; --index) {
-      const pb::Member& member = members[index];
+    for (int index = last_index; index >= 0; --index) {
+      const pb::Member& member = *members[index];
       if (member.state() == state && member.index() != order.front() &&
           (index < voter_count || state != pb::Member::ACTIVE)) {
         order.push_back(member.index());
@@ -158,7 +168,7 @@ void place_lps(const pb::Configuration& previous,
       candidates.push_back(member.index());
     }
   }
-  erase_dedicated_nodes(next.members_size(), lp_count, candidates);
+  erase_dedicated_nodes(next, lp_count, candidates);
   const std::vector<NodeIndex> active = list_ring_nodes(next, lp_count);
   // Otherwise one node would hold two replicas of an LP.
   TWINWARP_CHECK(active.size() >= replica_count && next.lps().empty());

@@ -89,7 +89,7 @@ class RecoveryClient {
     send_hedged_call<pb::FenceReply>(
         context_.messenger,
         context_.list_recovery_routes(
-            node, directive_.epoch() / context_.get_voter_count()),
+            node, directive_.epoch() / context_.voters.size()),
         request, 2 * context_.get_call_timeout(),
         defer_callback(std::move(done)));
   }

@@ -51,6 +51,11 @@ void Messenger::handle_message(NodeIndex sender, Lane lane,
       add_error({sender, lane}, frame.call_id(),
                 absl::UnavailableError("a node with an empty disk waits for "
                                        "three control nodes with data"));
+    } else if (frame.call_id() != 0 && is_admitted) {
+      add_error(
+          {sender, lane}, frame.call_id(),
+          absl::UnavailableError(fmt::format(
+              "the node has no service for call type {:x}", frame.type())));
     } else if (frame.call_id() != 0) {
       add_error({sender, lane}, frame.call_id(),
                 absl::UnavailableError(fmt::format(

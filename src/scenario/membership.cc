@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cluster/voter_set.h"
 #include "placement/placement.h"
 
 namespace twinwarp {
@@ -26,9 +27,10 @@ std::uint64_t get_active_incarnation(const pb::Configuration& configuration,
   return is_active ? member->incarnation() : 0;
 }
 
-NodeIndex find_scheduler(const pb::Configuration& configuration,
-                         NodeIndex control_node_count) {
-  for (NodeIndex node = control_node_count; node-- > 0;) {
+NodeIndex find_scheduler(const pb::Configuration& configuration) {
+  const VoterSet voters(configuration);
+  for (std::uint32_t rank = voters.size(); rank-- > 0;) {
+    const NodeIndex node = voters.get_node(rank);
     if (node != configuration.coordinator() &&
         get_active_incarnation(configuration, node) != 0) {
       return node;
@@ -49,14 +51,14 @@ std::vector<NodeIndex> list_worker_nodes(
   return nodes;
 }
 
-std::vector<NodeIndex> list_spared_nodes(const pb::Configuration& configuration,
-                                         NodeIndex control_node_count) {
+std::vector<NodeIndex> list_spared_nodes(
+    const pb::Configuration& configuration) {
   std::vector<NodeIndex> nodes = list_worker_nodes(configuration);
   if (nodes.size() + 1 < kMinCountToSpareInnerNodes) return {};
   const std::vector<NodeIndex> inner_nodes =
       list_inner_tree_nodes(configuration);
   std::erase_if(nodes, [&](NodeIndex node) {
-    return node >= control_node_count &&
+    return !VoterSet(configuration).contains_node(node) &&
            std::ranges::count(inner_nodes, node) == 0;
   });
   return nodes;

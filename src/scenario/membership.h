@@ -16,8 +16,7 @@ std::uint64_t get_active_incarnation(const pb::Configuration& configuration,
 
 // Returns the last active control node other than the coordinator, so that
 // results do not delay commit rounds; or else the coordinator.
-NodeIndex find_scheduler(const pb::Configuration& configuration,
-                         NodeIndex control_node_count);
+NodeIndex find_scheduler(const pb::Configuration& configuration);
 
 // Returns the active members, in a large cluster without the coordinator.
 std::vector<NodeIndex> list_worker_nodes(
@@ -25,7 +24,7 @@ std::vector<NodeIndex> list_worker_nodes(
 
 // Returns the worker nodes that only a request for more workers than the others
 // provide may use.
-std::vector<NodeIndex> list_spared_nodes(const pb::Configuration& configuration,
-                                         NodeIndex control_node_count);
+std::vector<NodeIndex> list_spared_nodes(
+    const pb::Configuration& configuration);
 
 }  // namespace twinwarp

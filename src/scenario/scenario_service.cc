@@ -103,9 +103,7 @@ class ScenarioService::Implementation {
   std::optional<NodeIndex> find_scheduler_node() const {
     const pb::Configuration& configuration = context.twin.get_configuration();
     if (configuration.epoch() == 0) return std::nullopt;
-    return find_scheduler(
-        configuration,
-        get_voter_count(context.twin.get_genesis().node_count()));
+    return find_scheduler(configuration);
   }
 
   template <typename Request, typename Reply>

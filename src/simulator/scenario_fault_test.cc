@@ -359,7 +359,7 @@ TEST_F(ScenarioRelayTest, NodeWithoutALinkToTheSchedulerAnswers) {
   const std::string id = run_scenario(create_request()).request().id();
   const std::uint64_t epoch = cluster_.find_newest_configuration().epoch();
   const NodeIndex scheduler =
-      find_scheduler(cluster_.find_newest_configuration(), 5);
+      find_scheduler(cluster_.find_newest_configuration());
   constexpr NodeIndex kNode = 11;
   cluster_.get_network().add_fault({[=](NodeIndex sender, NodeIndex receiver) {
     return (sender == kNode && receiver == scheduler) ||

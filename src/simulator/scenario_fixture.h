@@ -124,8 +124,7 @@ class ScenarioFixture : public testing::Test {
   }
 
   NodeIndex find_scheduler_node() {
-    return find_scheduler(cluster_.find_newest_configuration(),
-                          get_voter_count(cluster_.get_node_count()));
+    return find_scheduler(cluster_.find_newest_configuration());
   }
 
   void kill_scheduler() {

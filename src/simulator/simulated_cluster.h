@@ -7,6 +7,7 @@
 #include <utility>
 #include <vector>
 
+#include "cluster/voter_set.h"
 #include "simulator/machine.h"
 
 namespace twinwarp::simulator {

@@ -35,7 +35,7 @@ LiveTwin::LiveTwin(const NodeContext& context)
       }) {
   // The tails on this disk may have yet to pass the switch from this revision.
   if (has_started()) context.get_model_at(state_.replicas.get_commit_time());
-  if (context.get_index() < context.get_voter_count()) {
+  if (context.voters.contains_node(context.get_index())) {
     control_node_.emplace(context, state_.view, state_.clock);
   }
 }
@@ -262,7 +262,7 @@ void LiveTwin::send_own_status(const absl::Status& error,
     status.add_warnings(describe_replacement(*owner));
   }
   std::vector<PeerRoute> voters;
-  for (NodeIndex voter = 0; voter < context_.get_voter_count(); ++voter) {
+  for (const NodeIndex voter : context_.voters) {
     voters.emplace_back(voter);
   }
   send_hedged_call<pb::AwaitedPeers>(

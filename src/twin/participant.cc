@@ -30,7 +30,7 @@ Participant::Participant(const NodeContext& context, NodeState& state,
 void Participant::tick() {
   context_.backoff.set_recovering(!is_active());
   context_.backoff.set_objects_per_node(context_.model.object_lps.size() /
-                                        context_.genesis.node_count());
+                                        context_.get_member_count());
   context_.messenger.set_silent_link_timeout(
       context_.get_silent_link_timeout());
   if (epoch_) epoch_->tick();
@@ -44,8 +44,8 @@ void Participant::tick() {
   } else if (now >= next_join_time_) {
     join_interval_ =
         std::max(context_.get_failure_timeout() * 4 / 5,
-                 std::min(2 * join_interval_, context_.genesis.node_count() *
-                                                  kJoinIntervalPerNode));
+                 std::min(2 * join_interval_,
+                          context_.get_member_count() * kJoinIntervalPerNode));
     next_join_time_ = now + join_interval_;
     request_join();
   }
@@ -196,7 +196,7 @@ void Participant::handle_directive(pb::Directive& directive) {
     if (!was_active) {
       state_.view.is_connected = true;
       context_.network.get_disk_owners().adopt_table(next_disk_owners_);
-      context_.record_member_disks(state_.view.configuration);
+      context_.record_members(state_.view.configuration);
       connector_.start_epoch(state_.view.configuration);
       on_activated_();
     }
@@ -252,7 +252,7 @@ void Participant::request_join() {
   pb::JoinRequest request;
   *request.mutable_member() = context_.self;
   // A call, not a message, so that a dead connection is noticed and replaced.
-  for (NodeIndex voter = 0; voter < context_.get_voter_count(); ++voter) {
+  for (const NodeIndex voter : context_.voters) {
     context_.messenger.call_peer<pb::Empty>(
         voter, Lane::kLive, request, context_.get_failure_timeout(),
         [](const absl::StatusOr<pb::Empty>&) {});

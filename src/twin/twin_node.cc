@@ -132,11 +132,11 @@ class TwinNode::Implementation {
   }
 
   void admit_empty_node(NodeIndex node, bool is_probe, StatusCallback done) {
+    if (!twin_) return done(absl::NotFoundError("this node has no genesis"));
     // A control node that copied the genesis during `cluster init` would miss
-    // the initial register.
-    if (!twin_ ||
-        (node < context_->get_voter_count() && !twin_->has_started())) {
-      return done(absl::NotFoundError("the cluster has not started"));
+    // the initial register. With kNotFound it would ask no other node.
+    if (context_->voters.contains_node(node) && !twin_->has_started()) {
+      return done(absl::UnavailableError("the cluster has not started"));
     }
     if (is_probe) return done(absl::OkStatus());
     check_cluster_joinable(*context_, std::move(done));
@@ -170,6 +170,8 @@ class TwinNode::Implementation {
     self.set_disk_id(disk_id_);
     self.set_address(options_.address);
     self.set_url(options_.url);
+    self.set_zone(options_.zone);
+    self.set_is_tiebreaker(options_.is_tiebreaker);
     context_.emplace(NodeContext{
         std::move(self), options_.node_count, options_.memory_budget_bytes,
         options_.has_unbounded_optimism, genesis_, models_.get_newest_model(),

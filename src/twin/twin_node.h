@@ -21,6 +21,9 @@ struct TwinNodeOptions {
   std::uint64_t incarnation = 0;
   std::string address;
   std::string url;
+  // As in pb::Member.
+  std::string zone;
+  bool is_tiebreaker = false;
   // For the whole process; the live twin uses at most half.
   std::size_t memory_budget_bytes = std::size_t{512} << 20;
   // Runs a minute ahead of wall-clock with aggressive cancellation, and leaves

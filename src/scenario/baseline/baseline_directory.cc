@@ -173,8 +173,7 @@ void BaselineDirectory::remove_lost_copies() {
       configuration.epoch()) {
     return;
   }
-  const std::vector<NodeIndex> spared_nodes = list_spared_nodes(
-      configuration, get_voter_count(context_.twin.get_genesis().node_count()));
+  const std::vector<NodeIndex> spared_nodes = list_spared_nodes(configuration);
   const std::vector<NodeIndex> worker_nodes = list_worker_nodes(configuration);
   eligible_nodes_ = {worker_nodes.begin(), worker_nodes.end()};
   for (const NodeIndex node : spared_nodes) eligible_nodes_.erase(node);

@@ -121,9 +121,7 @@ NodePool RunDispatcher::create_pool(bool excludes_suspects) const {
           context_.run_costs,
           slowdowns,
           node_count,
-          list_spared_nodes(
-              configuration,
-              get_voter_count(context_.twin.get_genesis().node_count()))};
+          list_spared_nodes(configuration)};
 }
 
 NodePool RunDispatcher::create_loaded_pool(bool includes_background) const {

@@ -60,12 +60,9 @@ class Quorum {
 
 ReplicatedStore::ReplicatedStore(const ScenarioContext& context,
                                  Storage& storage)
-    : context_(context),
-      control_node_count_(
-          get_voter_count(context.twin.get_genesis().node_count())),
-      store_(storage) {
+    : context_(context), voters_(context.twin.get_genesis()), store_(storage) {
   register_calls();
-  if (context.twin.get_node_index() < control_node_count_) {
+  if (voters_.contains_node(context.twin.get_node_index())) {
     context.twin.set_missing_record_count(1);
   }
 }
@@ -117,12 +114,12 @@ absl::Status ReplicatedStore::check_epoch(
 
 void ReplicatedStore::tick() {
   const NodeIndex self = context_.twin.get_node_index();
-  if (self >= control_node_count_) return;
+  if (!voters_.contains_node(self)) return;
   copy_next_record();
   if (!is_repaired_) repair_after_restart();
   if (context_.get_monotonic_time() < next_repair_time_) return;
   next_repair_time_ = context_.get_monotonic_time() + kRepairInterval;
-  last_repair_peer_ = (last_repair_peer_ + 1) % control_node_count_;
+  last_repair_peer_ = voters_.get_successor(last_repair_peer_);
   if (last_repair_peer_ != self) {
     fetch_index(last_repair_peer_, /*is_complete=*/false,
                 [](const auto& /*index*/) {});
@@ -132,9 +129,9 @@ void ReplicatedStore::tick() {
 void ReplicatedStore::write_record(const pb::ScenarioRecord& record,
                                    StatusCallback done) {
   const auto quorum =
-      std::make_shared<Quorum>(context_.twin, control_node_count_,
+      std::make_shared<Quorum>(context_.twin, voters_.size(),
                                /*waits_for_all=*/false, std::move(done));
-  for (NodeIndex node = 0; node < control_node_count_; ++node) {
+  for (const NodeIndex node : voters_) {
     const bool is_local = node == context_.twin.get_node_index();
     context_.twin.get_messenger().call_peer<pb::Empty>(
         node, Lane::kBulk, record, kCallTimeout,
@@ -205,7 +202,7 @@ void ReplicatedStore::fence_stores(std::uint64_t epoch,
         for (const auto& [id, versions] : copies) {
           const RecordVersion newest = std::ranges::max(versions);
           if (newest.is_final() &&
-              std::ranges::count(versions, newest) > control_node_count_ / 2)
+              std::ranges::count(versions, newest) > voters_.size() / 2)
             ids.emplace_hint(ids.end(), id);
         }
         done(std::move(ids));
@@ -216,12 +213,12 @@ void ReplicatedStore::fence_stores(std::uint64_t epoch,
 void ReplicatedStore::fetch_indexes(bool is_complete, Callback<Indexes> done) {
   const auto indexes = std::make_shared<Indexes>();
   const auto quorum = std::make_shared<Quorum>(
-      context_.twin, control_node_count_, /*waits_for_all=*/true,
+      context_.twin, voters_.size(), /*waits_for_all=*/true,
       [indexes, done = std::move(done)](const absl::Status& status) {
         if (!status.ok()) return done(status);
         done(std::move(*indexes));
       });
-  for (NodeIndex node = 0; node < control_node_count_; ++node) {
+  for (const NodeIndex node : voters_) {
     const bool is_local = node == context_.twin.get_node_index();
     fetch_index(node, is_complete,
                 [=](absl::StatusOr<pb::ScenarioIndex> index) {
@@ -354,7 +351,7 @@ void ReplicatedStore::repair_after_restart() {
   const pb::Configuration& configuration = context_.twin.get_configuration();
   if (configuration.epoch() == 0) return;
   std::size_t missing_count = missing_records_.size();
-  for (NodeIndex peer = 0; peer < control_node_count_; ++peer) {
+  for (const NodeIndex peer : voters_) {
     // An evicted node is the other fault, so a third has each record.
     if (read_peers_.contains(peer) || !is_participant(configuration, peer)) {
       continue;

@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "cluster/voter_set.h"
 #include "scenario/context.h"
 #include "scenario/store/scenario_store.h"
 
@@ -92,7 +93,7 @@ class ReplicatedStore {
       const pb::ScenarioRead& read);
 
   const ScenarioContext& context_;
-  const NodeIndex control_node_count_;
+  const VoterSet voters_;
   ScenarioStore store_;
   std::map<std::string, MissingRecord> missing_records_;
   bool is_repaired_ = false;

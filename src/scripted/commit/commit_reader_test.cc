@@ -18,7 +18,8 @@ class CommitReaderTest : public ::testing::Test {
     for (NodeIndex voter = 0; voter < replies_.size(); ++voter) {
       replies_.at(voter).set_is_voting(true);
       replies_.at(voter).set_promised_ballot(kEpoch);
-      *replies_.at(voter).mutable_crash_vector() = create_crash_vector(5);
+      *replies_.at(voter).mutable_crash_vector() =
+          create_crash_vector(VoterSet(5));
       cluster_.start_stub(voter)
           .messenger.register_service<pb::BallotRequest, pb::BallotReply>(
               [this, voter](Peer, auto&, const auto& reply) {

@@ -19,7 +19,8 @@ class ProposerTest : public ::testing::Test {
     for (const NodeIndex voter : cluster_.list_nodes()) {
       replies_.at(voter).set_is_voting(true);
       replies_.at(voter).set_is_granted(true);
-      *get_state(voter).mutable_crash_vector() = create_crash_vector(5);
+      *get_state(voter).mutable_crash_vector() =
+          create_crash_vector(VoterSet(5));
       Messenger& messenger = cluster_.start_stub(voter).messenger;
       messenger.register_service<pb::PollRequest, pb::VoterReply>(
           [this, voter](Peer, auto&, const auto& reply) {

@@ -21,7 +21,8 @@ class VoterTest : public ::testing::Test {
  protected:
   VoterTest() {
     for (pb::VoterReply& disk : disks_) {
-      *disk.mutable_voter()->mutable_crash_vector() = create_crash_vector(5);
+      *disk.mutable_voter()->mutable_crash_vector() =
+          create_crash_vector(VoterSet(5));
       disk.mutable_voter()->mutable_value()->set_commit_time(kStartTime);
     }
     restart_voter();
@@ -73,7 +74,7 @@ class VoterTest : public ::testing::Test {
     pb::AcceptRequest request;
     request.mutable_value()->mutable_version()->set_ballot(ballot);
     request.mutable_value()->set_commit_time(time);
-    *request.mutable_crash_vector() = create_crash_vector(5);
+    *request.mutable_crash_vector() = create_crash_vector(VoterSet(5));
     return call_voter(request);
   }
   pb::VoterState read_state() { return call_voter(pb::PollRequest())->voter(); }

@@ -88,7 +88,7 @@ TEST_F(RecoveryTest, AnElectionTellsAVoterThatItIsSuperseded) {
   // Only node 1, which does not vote, knows an earlier incarnation of node 3.
   pb::VoterReply refusal;
   pb::CrashVector& vector = *refusal.mutable_voter()->mutable_crash_vector();
-  vector = create_crash_vector(5);
+  vector = create_crash_vector(VoterSet(5));
   vector.mutable_generations(3)->set_counter(cluster.get_time() + kHour);
   cluster.start_stub(1)
       .messenger.register_service<pb::PollRequest, pb::VoterReply>(
