@@ -11,6 +11,7 @@ from typing import Any
 from harness.client import MILLISECOND, SECOND, Client, Endpoints, get_time
 from harness.workers import Workers
 from local_cluster import parse_time, wait_until
+from percentiles import compute_percentiles
 
 SAMPLE_INTERVAL = 10 * MILLISECOND
 _MAX_SAMPLED_NODE_COUNT = 8
@@ -37,6 +38,14 @@ def _send_samples(endpoints: Endpoints, connection: Connection) -> None:
     connection.poll(None)
 
 
+def summarize_faults(reports: list[dict[str, Any]]) -> dict[str, Any]:
+    """Returns percentiles over the results of CommitSampler.describe_fault."""
+    return {
+        name: compute_percentiles((report[name] for report in reports), 1)
+        for name in ("stall_ms", "rejoin_stall_ms", "max_lag_ms")
+    }
+
+
 class CommitSampler:
     """Reads the commit point every SAMPLE_INTERVAL, from several nodes in turn.
 
@@ -46,6 +55,7 @@ class CommitSampler:
     def __init__(self, endpoints: Endpoints) -> None:
         # (response time, commit point, request time)
         self._samples: list[tuple[int, int, int]] = []
+        self._end_time = 0
         context = multiprocessing.get_context("spawn")
         self._connection, child_connection = context.Pipe()
         arguments = (endpoints, child_connection)
@@ -59,6 +69,7 @@ class CommitSampler:
         return self
 
     def __exit__(self, *exception: object) -> None:
+        self._end_time = get_time()
         self._workers.__exit__()
         self._connection.close()
         self._process.join()
@@ -101,6 +112,22 @@ class CommitSampler:
                 self.list_stalls(start, end)[:count], key=lambda stall: stall[1]
             )
         ]
+
+    def describe_fault(self, start: int, heal_time: int, end: int) -> dict[str, int]:
+        """Returns the effect of a fault from `start` to `heal_time`, and of its end."""
+        stalls = self.list_stalls(self._samples[0][0], self._end_time or get_time())
+
+        def measure_stall(start: int, end: int) -> int:
+            """Returns the whole length of the longest stall that overlaps."""
+            lengths = (x for x, time in stalls if time < end and time + x > start)
+            return max(lengths) // MILLISECOND
+
+        max_lag = max(lag for _, lag in self.list_known_lags(start, end))
+        return {
+            "stall_ms": measure_stall(start, heal_time),
+            "rejoin_stall_ms": measure_stall(heal_time, end),
+            "max_lag_ms": max_lag // MILLISECOND,
+        }
 
     def measure_recovery(self, start: int, end: int, max_lag: int) -> int:
         """Returns how long after `start` the lag last reached `max_lag`."""

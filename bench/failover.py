@@ -12,13 +12,12 @@ from typing import Any
 
 import fault_trials
 from checker.audit import run_verify
-from commit_sampler import CommitSampler
+from commit_sampler import CommitSampler, summarize_faults
 from fault_trials import Trial
-from harness.client import MILLISECOND, SECOND, Client, Endpoints, get_time
+from harness.client import SECOND, Client, Endpoints, get_time
 from harness.deployment import add_deployment_options, open_deployment
 from harness.feed import run_feed
 from harness.workers import Workers
-from percentiles import compute_percentiles
 from planners import Planners
 
 # In seconds. An eviction lasts at least twice as long.
@@ -58,34 +57,17 @@ class MembershipSampler:
 def describe_trial(
     trial: Trial, commits: CommitSampler, members: MembershipSampler
 ) -> dict[str, Any]:
-    stalls = commits.list_stalls(trial.start_time - SECOND, trial.end_time + SECOND)
-
-    def measure_stall(start: int, end: int) -> int:
-        """Returns the whole length of the longest stall that overlaps."""
-        lengths = (x for x, time in stalls if time < end and time + x > start)
-        return max(lengths) // MILLISECOND
-
     nodes = trial.list_nodes(members.find_coordinator(trial.get_selection_time()))
     faulty_nodes = [] if trial.fault_kind == "drain" else nodes
     evictions = members.list_evictions(trial.start_time, trial.end_time)
-    lags = commits.list_known_lags(trial.start_time, trial.end_time)
     return {
         "unix_time": trial.start_time / SECOND,
         "fault": trial.fault_kind,
         "pair": trial.pair_kind,
         "nodes": nodes,
-        "stall_ms": measure_stall(trial.start_time, trial.heal_time),
-        "rejoin_stall_ms": measure_stall(trial.heal_time, trial.end_time),
-        "max_lag_ms": max(lag for _, lag in lags) // MILLISECOND,
+        **commits.describe_fault(trial.start_time, trial.heal_time, trial.end_time),
         "evictions": evictions,
         "false_eviction_count": len(evictions) - len({*evictions} & {*faulty_nodes}),
-    }
-
-
-def summarize_trials(reports: list[dict[str, Any]]) -> dict[str, Any]:
-    return {
-        name: compute_percentiles((report[name] for report in reports), 1)
-        for name in ("stall_ms", "rejoin_stall_ms", "max_lag_ms")
     }
 
 
@@ -114,7 +96,7 @@ def observe_trials(endpoints: Endpoints, options: argparse.Namespace) -> dict[st
     reports = [describe_trial(trial, commits, members) for trial in trials]
     print(*map(json.dumps, reports), sep="\n", flush=True)
     summary: dict[str, Any] = {
-        kind: summarize_trials([x for x in reports if x["fault"] == kind])
+        kind: summarize_faults([x for x in reports if x["fault"] == kind])
         for kind in options.faults
     }
     return summary | {

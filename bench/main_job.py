@@ -1,5 +1,6 @@
 """Measures the main job: the reference load, with planners' what-ifs.
 
+With --url, noisy_node.py injects the stalls and faults on each node's machine.
 Prints JSON. The exit status is 1 if the committed state is wrong.
 """
 
@@ -13,23 +14,34 @@ import time
 from typing import Any
 
 from checker.audit import run_verify
-from commit_sampler import CommitSampler
-from harness.client import MILLISECOND, SECOND, Client, Endpoints, get_time
+from churn import FAULT_DURATION, FAULT_PERIOD, SELECTION_LEAD_TIME
+from commit_sampler import CommitSampler, summarize_faults
+from disturbances import MIN_RUN_DURATION, Disturbances, add_disturbance_options
+from fault_trials import sleep_until
+from feed_sampler import FeedSampler
+from harness.client import MILLISECOND, SECOND, Client, get_time
 from harness.deployment import Deployment, add_deployment_options, open_deployment
 from harness.feed import list_feed_arguments
 from harness.workers import Workers
 from local_cluster import wait_until
+from node_process import LocalNodeProcess
 from node_sampler import NodeSampler
 from output_check import compare_output
 from percentiles import compute_percentiles
 from planners import Planners
 from sharded_feed import run_sharded_feed
+from steal_time import compute_steal_share, read_cpu_times
+
+# For starting the samplers and reading the traces.
+_SETUP_TIME = 2 * SECOND
+# A feed that stops also sends the readings that it has generated ahead of time.
+_FEED_LOOKAHEAD = SECOND
 
 
 def parse_options() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     add_deployment_options(parser, remote=True)
-    parser.add_argument("--duration", type=float, default=600, help="in seconds")
+    add_disturbance_options(parser)
     parser.add_argument("--warm-up", type=float, default=5, help="in seconds")
     parser.add_argument(
         "--rate", type=int, default=30000, help="readings/s; 0 starts no feed"
@@ -61,6 +73,8 @@ def parse_options() -> argparse.Namespace:
     options = parser.parse_args()
     if options.check_output and not options.rate:
         parser.error("--check-output needs the feed, which --rate=0 disables")
+    if options.url and (options.noisy or options.churn) and not options.start:
+        parser.error("--noisy and --churn with --url need the --start of noisy_node.py")
     return options
 
 
@@ -72,17 +86,56 @@ def time_isolated_scenarios(planners: Planners, count: int) -> Any:
     return planners.cancel_scenarios()
 
 
-def measure_load(endpoints: Endpoints, options: argparse.Namespace) -> dict[str, Any]:
+def describe_faults(
+    disturbances: Disturbances, commit_sampler: CommitSampler
+) -> dict[str, Any]:
+    reports = [
+        {
+            "unix_time": round(fault.start_time / SECOND, 2),
+            "fault": fault.kind,
+            "node": node,
+            "is_coordinator": fault.targets_coordinator,
+            **commit_sampler.describe_fault(
+                fault.start_time,
+                fault.start_time + FAULT_DURATION,
+                fault.start_time + FAULT_PERIOD - SELECTION_LEAD_TIME,
+            ),
+        }
+        for fault, node in disturbances.faults
+    ]
+    return {"faults": reports, "fault_summary": summarize_faults(reports)}
+
+
+def choose_start_time(options: argparse.Namespace) -> int:
+    earliest_start = get_time() + _SETUP_TIME
+    start = options.start * SECOND if options.start else earliest_start
+    if start < earliest_start:
+        sys.exit(f"--start={options.start} passed before the load was running")
+    return start
+
+
+def measure_load(
+    deployment: Deployment, options: argparse.Namespace, feed_process_ids: list[int]
+) -> dict[str, Any]:
+    endpoints, processes = deployment.endpoints, {}
+    if cluster := deployment.cluster:
+        processes = {node: LocalNodeProcess(cluster, node) for node in cluster.indices}
     planners = Planners(endpoints, options.horizon, options.seed)
     time.sleep(options.warm_up)
     solo_report = time_isolated_scenarios(planners, options.solo_what_ifs)
     with CommitSampler(endpoints) as commit_sampler, Workers() as workers:
-        node_sampler = NodeSampler(endpoints, workers)
-        planners.start_planners(workers, options.planners)
-        print(f"{time.strftime('%T')} measuring", file=sys.stderr)
-        start = get_time()
-        time.sleep(options.duration)
-        end = get_time()
+        start = choose_start_time(options)
+        disturbances = Disturbances(options, endpoints, processes, workers, start)
+        end = disturbances.end
+        with FeedSampler(feed_process_ids, start, end) as feed_sampler:
+            sleep_until(start)
+            cpu_times = read_cpu_times()
+            planners.start_planners(workers, options.planners)
+            node_sampler = NodeSampler(endpoints, workers)
+            print(f"{time.strftime('%T')} measuring", file=sys.stderr)
+            sleep_until(end)
+            steal_share = compute_steal_share(cpu_times, read_cpu_times())
+            feed_delays = feed_sampler.get_delay_percentiles()
     lags = commit_sampler.list_lags(start, end)
     # The last watermark that an instant needs is sent this long after it.
     own_shares = (lag - options.input_delay_ms * MILLISECOND for lag in lags)
@@ -90,12 +143,20 @@ def measure_load(endpoints: Endpoints, options: argparse.Namespace) -> dict[str,
         "node_count": len(endpoints.urls),
         "start_unix_time": start // SECOND,
         "end_unix_time": end // SECOND,
+        "is_full_length": options.duration >= MIN_RUN_DURATION,
+        "schedule": {
+            name: getattr(options, name) for name in ("noisy", "churn", "schedule_seed")
+        },
         "commit_lag_ms": compute_percentiles(lags, MILLISECOND),
         "own_share_ms": compute_percentiles(own_shares, MILLISECOND),
         "longest_stalls": commit_sampler.describe_stalls(start, end, options.stalls),
+        **describe_faults(disturbances, commit_sampler),
+        **(disturbances.get_report() if processes else {}),
         "solo_what_ifs": solo_report,
         "what_ifs": planners.cancel_scenarios(),
         **node_sampler.get_report(),
+        "feed_delay_ms": feed_delays,
+        "client_steal_share": steal_share,
         "client_load_average": round(os.getloadavg()[0], 1),
     }
 
@@ -106,13 +167,18 @@ def run_benchmark(deployment: Deployment, options: argparse.Namespace) -> Any:
     report: dict[str, Any] = {}
     feed_options = shlex.split(options.feed_options)
     with contextlib.ExitStack() as stack:
+        feed_process_ids = []
         if options.rate:
             feed = run_sharded_feed(
                 deployment.endpoints, options.rate, options.shards, *feed_options
             )
             report["feed"] = stack.enter_context(feed)
-        report |= measure_load(deployment.endpoints, options)
+            feed_process_ids = report["feed"].pop("process_ids")
+        report |= measure_load(deployment, options, feed_process_ids)
     print(f"before verify: {json.dumps(report)}", file=sys.stderr)
+    if deployment.cluster:
+        deployment.cluster.check_for_crashes()
+    client.wait_for_commit(get_time() + _FEED_LOOKAHEAD)
     end = client.get_commit_point()
     parts = report["parts"] = client.get_json(f"/v1/summary?at={end}")["parts"]
     part_count = sum(count for name, count in parts.items() if name != "entered")
@@ -130,12 +196,17 @@ def run_benchmark(deployment: Deployment, options: argparse.Namespace) -> Any:
     if options.verify_seconds != 0:
         report["verify"] = run_verify(deployment, start, end)
         report["is_correct"] &= report["verify"]["exit_status"] == 0
+    if options.rate and options.verify_seconds is None:
+        report["has_acknowledged_readings"] = (
+            report["verify"].get("reading_count", 0) >= report["feed"]["acknowledged"]
+        )
+        report["is_correct"] &= report["has_acknowledged_readings"]
     return report
 
 
 def main() -> int:
     options = parse_options()
-    with open_deployment(options) as deployment:
+    with open_deployment(options, has_virtual_network=options.churn) as deployment:
         report = run_benchmark(deployment, options)
     print(json.dumps(report))
     return 0 if report["is_correct"] else 1

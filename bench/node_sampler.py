@@ -7,6 +7,7 @@ import time
 from typing import Any, Callable
 
 from harness.client import MILLISECOND, SECOND, Client, Endpoints
+from harness.faulty_cluster import CONTROL_NODE_COUNT
 from harness.workers import Workers
 from local_cluster import parse_time
 
@@ -28,6 +29,7 @@ class NodeSampler:
         self._nodes = sorted(nodes)
         # For each round, the metrics of each node that answered.
         self._rounds: list[dict[int, dict[str, float]]] = []
+        self._process_cpu_times = {node: [0.0] for node in nodes}
         self._epochs: list[dict[str, Any]] = []
         self._clock_offsets: list[int] = []
         workers.start_periodic(self._sample_metrics, metrics_interval)
@@ -38,6 +40,8 @@ class NodeSampler:
         storage_rates = self._compute_rates(_STORAGE)
         memory = self._list_maxima(lambda metrics: metrics[_MEMORY] / 2**20)
         chunk_size = math.ceil(len(memory) / 10)
+        # An epoch number is its round times CONTROL_NODE_COUNT, plus its coordinator.
+        rounds = [entry["epoch"] // CONTROL_NODE_COUNT for entry in self._epochs]
         return {
             "largest_node_memory_mib_over_time": [
                 round(max(memory[index : index + chunk_size]))
@@ -54,6 +58,7 @@ class NodeSampler:
             "mean_storage_bytes_per_s": round(statistics.mean(storage_rates.values())),
             "cluster_clock_offset_ms": statistics.median(self._clock_offsets)
             // MILLISECOND,
+            "new_epoch_count": rounds[-1] - rounds[0],
             "epochs": self._epochs,
         }
 
@@ -76,8 +81,17 @@ class NodeSampler:
         for node in self._nodes:
             if metrics := self._metrics_client.get_metrics(node):
                 metrics["time"] = time.monotonic()
+                metrics[_CPU_TIME] = self._accumulate_cpu_time(node, metrics[_CPU_TIME])
                 nodes[node] = metrics
         self._rounds.append(nodes)
+
+    def _accumulate_cpu_time(self, node: int, cpu_time: float) -> float:
+        """Returns the total over all of the node's processes so far."""
+        cpu_times = self._process_cpu_times[node]
+        if cpu_time < cpu_times[-1]:
+            cpu_times.append(0)
+        cpu_times[-1] = cpu_time
+        return sum(cpu_times)
 
     def _sample_status(self) -> None:
         reply = self._status_client.send_request("GET", "/v1/status")

@@ -2,11 +2,18 @@
 
 import itertools
 import random
+import time
+import uuid
 from typing import Any
 
 from harness.client import SECOND, Client, Endpoints, get_time
 from harness.workers import Workers
 from percentiles import compute_percentiles
+
+# An undecided submission is repeated on the next node, and its wait continues.
+_MAX_ATTEMPT_COUNT = 30
+# In seconds.
+_RETRY_INTERVAL = 0.1
 
 
 class Planners:
@@ -37,9 +44,14 @@ class Planners:
         request = {"horizon": self._horizon, "seed": seed, "changes": [change]}
         request["planner"] = f"planner-{planner_index}"
         self._submitter.select_next_node()
-        reply = self._submitter.send_request("POST", "/v1/scenarios", request)
+        start, path = get_time(), f"/v1/scenarios?request_id={uuid.uuid4()}"
+        for _ in range(_MAX_ATTEMPT_COUNT):
+            reply = self._submitter.send_request("POST", path, request, timeout=1)
+            if reply.is_decided:
+                break
+            time.sleep(_RETRY_INTERVAL)
         if reply.status == 202:
-            self.pending[reply.json["id"]] = reply.start
+            self.pending[reply.json["id"]] = start
         else:
             self._failures.append(f"status={reply.status} {reply.body.decode()}")
 

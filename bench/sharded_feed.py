@@ -18,8 +18,8 @@ def run_sharded_feed(
         [*options, f"--shards={shard_count}", f"--shard={index}"]
         for index in range(shard_count)
     ]
-    total: dict[str, Any] = {}
     with run_feeds(endpoints, rate, shards) as reports:
+        total: dict[str, Any] = {"process_ids": [x.pop("process_id") for x in reports]}
         yield total
     if shard_count == 1:
         total |= reports[0]

@@ -51,7 +51,9 @@ def add_deployment_options(parser: argparse.ArgumentParser, remote: bool) -> Non
 
 @contextlib.contextmanager
 def open_deployment(
-    options: argparse.Namespace, disk_size_bytes: Optional[int] = None
+    options: argparse.Namespace,
+    disk_size_bytes: Optional[int] = None,
+    has_virtual_network: bool = False,
 ) -> Iterator[Deployment]:
     """With `disk_size_bytes`, a local cluster gets virtual disks and network."""
     # Unwinds the stack, so that the nodes are stopped.
@@ -64,16 +66,17 @@ def open_deployment(
         if options.url:
             yield Deployment(_discover_nodes(options), directory, options.plant, None)
             return
-        if disk_size_bytes:
+        has_virtual_devices = has_virtual_network or disk_size_bytes
+        if has_virtual_devices:
             enter_private_namespaces()
         cluster = _create_cluster(options, directory)
         stack.callback(shutil.rmtree, cluster.directory / "data", ignore_errors=True)
         stack.callback(cluster.stop)
         cluster.start()
+        if has_virtual_devices:
+            cluster.virtualize_devices(disk_size_bytes)
         if options.pin:
             _pin_nodes(cluster)
-        if disk_size_bytes:
-            cluster.virtualize_devices(disk_size_bytes)
         yield Deployment(cluster.endpoints, directory, cluster.plant, cluster)
 
 
@@ -82,10 +85,7 @@ def _pin_nodes(cluster: FaultyCluster) -> None:
     cores = os.sched_getaffinity(0)
     if len(cores) <= cluster.node_count:
         sys.exit(f"--pin needs more than {cluster.node_count} cores")
-    for node in cluster.nodes:
-        core = cores.pop()
-        for thread in os.listdir(f"/proc/{node['process_group']}/task"):
-            os.sched_setaffinity(int(thread), {core})
+    cluster.pin_nodes([cores.pop() for _ in cluster.indices])
     os.sched_setaffinity(0, cores)
 
 

@@ -8,7 +8,7 @@ import subprocess
 import sys
 import time
 from pathlib import Path
-from typing import Any, Iterable
+from typing import Any, Iterable, Optional, Sequence
 
 from harness.client import Client, Endpoints
 from harness.disk import LoopDisk
@@ -35,6 +35,8 @@ class FaultyCluster(LocalCluster):
     # The program with which nodes are started.
     binary = BINARY
     _has_virtual_devices = False
+    # Each node's core, after pin_nodes.
+    _node_cores: Sequence[int] = ()
 
     @property
     def endpoints(self) -> Endpoints:
@@ -54,9 +56,10 @@ class FaultyCluster(LocalCluster):
     def get_data_directory(self, index: int) -> Path:
         return Path(self.nodes[index]["data_dir"])
 
-    def virtualize_devices(self, disk_size_bytes: int) -> None:
+    def virtualize_devices(self, disk_size_bytes: Optional[int]) -> None:
         """Restarts each node on its own file system and under its own group ID.
 
+        Without `disk_size_bytes`, only the network is virtual.
         Requires: enter_private_namespaces was called before the cluster started.
         """
         self.stop()
@@ -68,6 +71,7 @@ class FaultyCluster(LocalCluster):
                 disk_size_bytes,
             )
             for index in self.indices
+            if disk_size_bytes
         ]
         self._has_virtual_devices = True
         self.start()
@@ -101,6 +105,20 @@ class FaultyCluster(LocalCluster):
             stdout=subprocess.DEVNULL,
             check=True,
         )
+        if self._node_cores:
+            self._pin_node(index)
+
+    def pin_nodes(self, cores: Sequence[int]) -> None:
+        """Restricts node i to `cores[i]`, also after start_node."""
+        self._node_cores = cores
+        for index in self.indices:
+            self._pin_node(index)
+
+    def _pin_node(self, index: int) -> None:
+        for thread in os.listdir(f"/proc/{self.nodes[index]['process_group']}/task"):
+            # A thread may exit meanwhile.
+            with contextlib.suppress(ProcessLookupError):
+                os.sched_setaffinity(int(thread), {self._node_cores[index]})
 
     def start_nodes(self, indices: Iterable[int]) -> None:
         for index in indices:

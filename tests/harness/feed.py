@@ -47,7 +47,7 @@ def run_feeds(
         return bool(watermarks.items() - other_sources.items())
 
     other_sources = get_holding_watermarks()
-    reports = [{"is_only_feed": not other_sources} for _ in option_lists]
+    reports: list[dict[str, Any]] = []
     processes: list[subprocess.Popen[bytes]] = []
     with contextlib.ExitStack() as stack:
         for options in option_lists:
@@ -55,6 +55,9 @@ def run_feeds(
             process = subprocess.Popen([*command, "--json"], stdout=subprocess.PIPE)
             processes.append(stack.enter_context(process))
             stack.callback(process.kill)
+            reports.append(
+                {"is_only_feed": not other_sources, "process_id": process.pid}
+            )
         wait_until(has_started, 300)
         yield reports
         for process in processes:
