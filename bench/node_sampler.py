@@ -40,7 +40,7 @@ class NodeSampler:
         storage_rates = self._compute_rates(_STORAGE)
         memory = self._list_maxima(lambda metrics: metrics[_MEMORY] / 2**20)
         chunk_size = math.ceil(len(memory) / 10)
-        # An epoch number is its round times CONTROL_NODE_COUNT, plus its coordinator.
+        # An epoch number is its round times CONTROL_NODE_COUNT, plus a voter rank.
         rounds = [entry["epoch"] // CONTROL_NODE_COUNT for entry in self._epochs]
         return {
             "largest_node_memory_mib_over_time": [
