@@ -44,6 +44,7 @@ describes the code of its time. The [docs](../docs) describe the present.
 - [Flow control for readings](flow-control.md)
 - [The memory of tails under overload](tail-memory.md)
 - [When a hold ends](hold-expiry.md)
+- [One lease for each hold, and one rule for clock steps](hold-lease.md)
 - [Late readings: sources hold the commit point](late-data.md)
 - [Sending a state again after a late refusal](late-state.md)
 - [The feed's watermark allowance](watermark-allowance.md)

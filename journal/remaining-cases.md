@@ -8,8 +8,6 @@ A case that it reproduced has an "Expected failure" in its file and an entry in 
 
 | Case | File |
 |---|---|
-| A node that is cut off with its peers acknowledges a deleted source's watermark without a hold | [evicted_node_acknowledges_watermark](bugs/evicted_node_acknowledges_watermark.md) |
-| Telegraf loses its hold if about 15 flushes in a row go to silent nodes | [telegraf_backoff_outlasts_hold](bugs/telegraf_backoff_outlasts_hold.md) |
 | `feed` misses a correction whose response is lost | [feed-miscounts-resends](bugs/feed-miscounts-resends.md) |
 | A cancellation after a failover loses the dead node's last replications | [cancel_after_failover_drops_result](bugs/cancel_after_failover_drops_result.md) |
 | A primary whose monotonic clock jumps by up to 1.5 s, or runs fast, accepts readings beyond `max_ahead` until the next wave | [clock_jump_admits_beyond_max_ahead](bugs/clock_jump_admits_beyond_max_ahead.md) |

@@ -9,3 +9,4 @@
 - **Cost.** Evenly delayed requests that are not current and were never repeated end the hold, as in earlier releases.
 - **Limit.** Until its first new watermark, a clock with aligned timestamps cannot be told from delayed copies. Commit waits for that, up to 10 s.
 - **Expected failure.** `identity/current_clock_step_keeps_hold.py`, for a step that leaves the source current. It fails on 37eeff9 too.
+- **Decided since.** [hold-lease.md](../hold-lease.md) has the rule and the tests that replace the remaining case.

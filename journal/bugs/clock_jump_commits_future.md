@@ -16,3 +16,4 @@ Scripts: `clock_jump_commits_future`, `fast_clock_commits_future`.
 - **Rejected.** A bound by wall-clocks alone stops commits when a time server steps all of them back.
 - **Expected failure.** `ClockSourceTest.AJumpOnTheCoordinatorDoesNotShortenLateness`. Commit was 59 ms early with a `lateness` of 200 ms.
   With 1 s, only a fast clock made it early, by 25 ms.
+- **Decided since.** [hold-lease.md](../hold-lease.md) has the rule and the tests that replace the remaining case.

@@ -9,3 +9,4 @@
 - **Limit.** A source that sends no reading at or before its earlier watermark has broken no promise, and its requests equal those of a source that
   allows for more disorder. It keeps its hold up to a lag of 2 s + `max_hold`.
 - **Expected failure.** `identity/clock_step_without_reading_keeps_hold.py`. It passes on 37eeff9.
+- **Decided since.** [hold-lease.md](../hold-lease.md) has the rule and the tests that replace the remaining case.

@@ -9,3 +9,4 @@
 - **Limit** (script `delayed_heartbeat_refuses_readings`). A heartbeat without a timestamp whose headers are delayed too gives the node the same bytes at the same times as one
   that was sent later. No rule can advance the watermark for one and not for the other. `max_disorder` must cover that delay, or
   the heartbeat must have a `watermark`. [hold-expiry.md](../hold-expiry.md) has a rejected alternative.
+- **Decided since.** [hold-lease.md](../hold-lease.md) has the rule and the tests that replace the remaining case.

@@ -10,3 +10,4 @@
 - **Cost.** A `DELETE` just after an eviction took 0.65 s instead of 0.02 s. With a `failure_timeout` above about 1.3 s, it may get 503.
 - **Remaining.** By the code, a node acknowledges watermarks until its directives time out if the peers that it watches are cut off with it,
   or if it has lengthened its timeout without the coordinator's knowledge. The source's next watermark at another node starts the hold.
+- **Decided since.** [hold-lease.md](../hold-lease.md) has the rule and the tests that replace the remaining case.

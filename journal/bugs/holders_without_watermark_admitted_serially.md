@@ -12,3 +12,4 @@
   With a restart of all nodes, the highest peak was 183 MiB before and 253 MiB after; with the watermarks in the requests it is 243 MiB.
 - **Remaining.** A restarted node knows no holder that is behind, so each source's first request is still admitted alone. After 20 s of downtime,
   commit stalled for about 45 s and was current after 125 s. `Twinwarp-Source` identifies a holder to any node.
+- **Decided since.** [hold-lease.md](../hold-lease.md) has the rule and the tests that replace the remaining case.

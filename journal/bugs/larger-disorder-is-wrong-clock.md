@@ -8,3 +8,4 @@
 - **Cost.** Up to 1 KiB for each holder on the coordinator. The rule hid real steps; see [aligned_clock_step_keeps_hold](aligned_clock_step_keeps_hold.md).
 - **Limit.** Copies that are evenly delayed by over 2 s and over 128 requests still end the hold.
 - **Expected failure.** `SourceTableTest.DuplicatesOfForgottenWatermarksAreNoClockStep`.
+- **Decided since.** [hold-lease.md](../hold-lease.md) has the rule and the tests that replace the remaining case.

@@ -12,3 +12,4 @@
 - **A failed attempt.** A node distrusted its time after a forward step of its wall-clock, until a later wave. That fixed the system suspension,
   but a time server's step then caused 503 on every node, and failed `ASourceWithADerivedWatermarkConfirmsAStepOfAllClocks`.
   It also cannot detect stopped clocks before the wall-clock is corrected.
+- **Decided since.** [hold-lease.md](../hold-lease.md) has the rule and the tests that replace the remaining case.

@@ -22,3 +22,4 @@
 - **Remains:** below the threshold the gap still occurs, and the next run and a restore report it. The cluster cannot know whether the directory will be extended,
   and full protection would let such nightly backups stop every long catch-up.
   `tests/known_issues/identity/single_backup_run_loses_protection.py` shows that, as an expected failure. Copies of a directory share its ID.
+- **Decided since.** [hold-lease.md](../hold-lease.md) has the rule and the tests that replace the remaining case.

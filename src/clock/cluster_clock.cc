@@ -67,8 +67,12 @@ Time ClusterClock::get_bounded_time() const {
   return std::min(get_time(), bound_ + kMaxExtrapolation);
 }
 
+void ClusterClock::record_update(Time time) {
+  updated_time_ = time - kMaxExtrapolation;
+}
+
 Time ClusterClock::get_earliest_time() const {
-  return std::max(get_bounded_time(), std::min(get_time(), updated_time_));
+  return std::min(get_time(), std::max(bound_, updated_time_));
 }
 
 bool ClusterClock::is_bound_behind() const {
@@ -99,6 +103,7 @@ void ClusterClock::set_time(Time time, std::optional<Duration> max_age) {
   // Only a wrong monotonic clock explains a larger difference.
   if (max_age && *offset_ > offset + *max_age) offset_ = offset;
   is_synchronized_ |= max_age.has_value();
+  if (max_age) end_cold_start();
   raise_bound(time - kMaxExtrapolation);
   update_steady_offset();
 }
@@ -156,8 +161,12 @@ void ClusterClock::follow_median(std::size_t quorum_size) {
   }
   std::ranges::sort(lower);
   std::ranges::sort(upper);
-  const std::optional<Duration> offset =
-      is_synchronized_ ? offset_ : find_agreed_offset(lower, quorum_size);
+  std::optional<Duration> offset = is_synchronized_ ? offset_ : std::nullopt;
+  if (const auto agreed = find_agreed_offset(lower, quorum_size);
+      agreed && is_cold_start_ &&
+      (!offset || std::abs(*agreed - *offset) > kMaxStep)) {
+    offset = agreed;
+  }
   if (!offset) return;
   is_synchronized_ = true;
   // The median of all clocks is in this range, whatever the unknown ones show.

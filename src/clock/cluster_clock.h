@@ -41,8 +41,9 @@ class ClusterClock {
 
   // On any node: records a get_bounded_time() of the coordinator from between
   // two waves.
-  void record_update(Time time) { updated_time_ = time; }
-  // Like get_bounded_time(), but it also uses the last update.
+  void record_update(Time time);
+  // Like get_bounded_time(), but never ahead of a time that a quorum of clocks
+  // has shown.
   Time get_earliest_time() const;
 
   // On the coordinator: records a control node's clock, which was requested at
@@ -61,6 +62,10 @@ class ClusterClock {
   // samples determine it, unless it has stepped. Until is_synchronized(), that
   // needs `quorum_size` clocks that agree.
   void follow_median(std::size_t quorum_size);
+  // The other nodes have the cluster's time. Until then, no step is refused if
+  // a quorum of clocks agrees on it, since only one monotonic clock
+  // contradicts.
+  void end_cold_start() { is_cold_start_ = false; }
   // The median while it is not followed because it stepped.
   std::optional<Time> get_stepped_time() const;
   // Follows the median after independent evidence that the step is real.
@@ -102,6 +107,7 @@ class ClusterClock {
   std::optional<Duration> offset_;
   std::optional<Duration> steady_offset_;
   bool is_synchronized_ = false;
+  bool is_cold_start_ = true;
   std::optional<Duration> stepped_offset_;
 };
 

@@ -91,6 +91,7 @@ TEST_F(ClusterClockTest, FollowsThreeClocksThatAreCorrectedTogether) {
 
 TEST_F(ClusterClockTest, RepliesThatWaitedDuringAPauseAreNotAStep) {
   sample_clocks({{0, 0}, {1, 0}, {2, 0}});
+  cluster_clock_.end_cold_start();
   const Time request_time = std::exchange(clock_.now, clock_.now + kMinute);
   for (const NodeIndex voter : {0, 1, 2, 0, 1, 2}) {
     cluster_clock_.record_sample(voter, request_time, request_time);

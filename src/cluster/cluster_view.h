@@ -72,13 +72,15 @@ struct ClusterView {
          directive.source_version() != source_version);
     if (may_have_missed_release) {
       holders.clear();
-      limiting_holders.clear();
+      announced_holders.clear();
     }
+    announced_holders.insert(directive.wave().holding_sources().begin(),
+                             directive.wave().holding_sources().end());
     if (!directive.wave().limiting_source().empty())
-      limiting_holders.insert(directive.wave().limiting_source());
+      announced_holders.insert(directive.wave().limiting_source());
     for (const std::string& source : directive.wave().released_sources()) {
       holders.erase(source);
-      limiting_holders.erase(source);
+      announced_holders.erase(source);
     }
     source_version = directive.source_version();
   }
@@ -105,9 +107,9 @@ struct ClusterView {
   std::uint64_t source_version = 0;
   // Some of the sources that hold at source_version or were registered since.
   std::set<std::string> holders;
-  // Those that a wave has named as limiting_source. After a restart, `holders`
-  // lacks every source that is behind.
-  std::set<std::string> limiting_holders;
+  // The holders that a wave has named. After a restart, `holders` lacks every
+  // source that is behind.
+  std::set<std::string> announced_holders;
   // Of the last wave.
   std::optional<pb::FlowDirective> flow;
   std::string limiting_source;

@@ -174,7 +174,8 @@ Duration CommitDriver::get_wave_interval(Time target) const {
 void CommitDriver::handle_report(const pb::Report& report) {
   TWINWARP_CHECK(report.wave() + waves_.size() == wave_number_ + 1);
   const Time now = context_.get_running_time();
-  if (is_stalled() || report.is_ingest_blocked()) sources_.extend_holds(now);
+  if (is_stalled()) sources_.record_interruption(now);
+  if (report.is_ingest_blocked()) sources_.block_sources(now);
   const Wave wave = std::move(waves_.front());
   waves_.pop_front();
   mean_wave_duration_ +=
@@ -361,9 +362,11 @@ Time CommitDriver::get_max_reopen_end_time() const {
 
 Time CommitDriver::get_clock_limit() const {
   const Time now = context_.get_running_time();
-  return std::min(
-      clock_.get_bounded_time() - context_.get_settings().lateness(),
-      now < pacing_end_time_ ? now + pacing_offset_ : kMaxTime);
+  // An extrapolation by a wrong clock would shorten `lateness`.
+  const Duration lateness = context_.get_settings().lateness();
+  return std::min(lateness > 0 ? clock_.get_earliest_time() - lateness
+                               : clock_.get_bounded_time(),
+                  now < pacing_end_time_ ? now + pacing_offset_ : kMaxTime);
 }
 
 Time CommitDriver::get_target_time() const {
@@ -397,6 +400,10 @@ void CommitDriver::start_wave(std::optional<Time> bulk_split_time) {
     wave.set_limiting_source(limit->source);
   }
   if (const auto& flow = flow_.get_directive()) *wave.mutable_flow() = *flow;
+  if (wave_number_ == 1) {
+    for (std::string& source : sources_.get_holders())
+      wave.add_holding_sources(std::move(source));
+  }
   losses_.announce_losses(wave);
   if (!wave.lost_sources().empty() ||
       (report_ && report_->is_revocation_overdue())) {

@@ -46,7 +46,6 @@ void merge_report(pb::Report& merged, pb::Report report) {
   if (report.is_ingest_blocked()) merged.set_is_ingest_blocked(true);
   if (report.is_disk_nearly_full()) merged.set_is_disk_nearly_full(true);
   if (report.is_free_space_low()) merged.set_is_free_space_low(true);
-  if (report.is_free_space_critical()) merged.set_is_free_space_critical(true);
   if (report.is_revocation_overdue()) merged.set_is_revocation_overdue(true);
   if (report.has_flow())
     merge_flow_report(report.flow(), *merged.mutable_flow());

@@ -15,6 +15,7 @@
 #include "control/version_switch.h"
 #include "membership/disk_replacement.h"
 #include "placement/placement.h"
+#include "sources/hold_registrar.h"
 
 namespace twinwarp {
 namespace {
@@ -101,8 +102,9 @@ void Coordinator::hold_sources(const pb::HoldRequest& request,
   holds_.hold_sources(request, driver_->get_commit_time(), std::move(reply));
 }
 
-// Such a node acknowledges a known holder's watermarks until its peers or its
-// directives time out; see ReadingRouter::can_deliver_watermark.
+// Such a node acknowledges a known holder's watermarks until its directives
+// time out. A coordinator that is cut off with it sends them for one more
+// failure timeout after the eviction.
 bool Coordinator::may_evicted_node_acknowledge(
     const std::string& source) const {
   const Time now = context_.get_running_time();
@@ -110,7 +112,8 @@ bool Coordinator::may_evicted_node_acknowledge(
   return elapsed < context_.get_watermark_timeout(source) &&
          std::ranges::any_of(configuration_.members(), [&](const auto& member) {
            return member.state() == pb::Member::EVICTED &&
-                  elapsed < 2 * context_.get_failure_timeout(member.index());
+                  elapsed < get_hold_cache_timeout(context_.get_settings()) +
+                                context_.get_failure_timeout(member.index());
          });
 }
 
@@ -195,8 +198,7 @@ void Coordinator::free_disk_space() {
   if (proposer_.get_state().has_requested_settings()) return;
   const std::optional<pb::Settings> settings =
       raise_retention_floor(context_.get_settings(), context_.genesis,
-                            proposer_.get_state(), driver_->get_commit_time(),
-                            driver_->get_report()->is_free_space_critical());
+                            proposer_.get_state(), driver_->get_commit_time());
   if (!settings) return;
   spdlog::warn("a disk is nearly full, so the history before {} expires",
                format_time(settings->retention_floor()));
@@ -525,6 +527,11 @@ bool Coordinator::supervise_catch_up() {
 
 void Coordinator::supervise_commit() {
   holds_.supervise_sources(driver_->is_stalled());
+  // Waves with a current time have synchronized the nodes' clocks.
+  if (const auto& report = driver_->get_report();
+      report && report->wave() > 1 && !clock_.is_bound_behind()) {
+    clock_.end_cold_start();
+  }
   if (const auto& report = driver_->get_report();
       report && !context_.has_unbounded_optimism) {
     const bool is_overloaded =

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "control/coordinator.h"
+#include "control/retention_change.h"
 #include "control/settings_change.h"
 #include "placement/placement.h"
 
@@ -51,6 +52,12 @@ pb::ClusterStatus Coordinator::get_status() const {
   *status.mutable_disagreements() = report.disagreements();
   status.set_disagreement_count(report.disagreement_count());
   status.mutable_warnings()->MergeFrom(report.problems());
+  if (const auto warning = describe_limiting_backup(context_.get_settings(),
+                                                    proposer_.get_state(),
+                                                    status.commit_point());
+      warning && report.is_disk_nearly_full()) {
+    status.add_warnings(*warning);
+  }
   add_warnings(status);
 
   bool is_healthy = are_sources_current && !driver_->is_stalled() &&

@@ -1,6 +1,9 @@
 #include "control/retention_change.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
+#include <ranges>
 
 #include "cluster/version_history.h"
 #include "control/settings_change.h"
@@ -13,17 +16,31 @@ constexpr int kMaxRecurringBackupCount = 64;
 
 // Returns the earliest end of a backup at or after `floor`, or kMaxTime. One
 // that ends before `floor` has a gap in any case.
-Time find_earliest_backup_end(const pb::ControlState& state, Time floor,
-                              bool skips_first_runs = false) {
+Time find_earliest_backup_end(const pb::ControlState& state, Time floor) {
   Time time = state.has_backup_time() && state.backup_time() >= floor
                   ? state.backup_time()
                   : kMaxTime;
   for (const pb::RecurringBackup& backup : state.recurring_backups()) {
-    if (backup.end_time() >= floor &&
-        !(skips_first_runs && backup.is_first_run()))
+    if (backup.end_time() >= floor)
       time = std::min<Time>(time, backup.end_time());
   }
   return time;
+}
+
+// Replaces the two entries with the closest ends by one that protects both. It
+// has no directory_id, so that a run on one directory cannot release the other.
+void merge_closest_backups(pb::ControlState& state) {
+  auto& backups = *state.mutable_recurring_backups();
+  std::ranges::sort(backups, {}, &pb::RecurringBackup::end_time);
+  const int index = std::ranges::min(
+      std::views::iota(1, backups.size()), {}, [&backups](int later) {
+        return backups[later].end_time() - backups[later - 1].end_time();
+      });
+  pb::RecurringBackup& merged = backups[index - 1];
+  merged.clear_directory_id();
+  merged.clear_quoted_path();
+  merged.set_run_time(std::max(merged.run_time(), backups[index].run_time()));
+  backups.erase(backups.begin() + index);
 }
 
 void update_recurring_backups(const pb::SettingsChange& change,
@@ -34,7 +51,8 @@ void update_recurring_backups(const pb::SettingsChange& change,
   const Time floor = get_retention_floor(settings, change.backup_time());
   auto& backups = *state.mutable_recurring_backups();
   const auto is_obsolete = [&](const pb::RecurringBackup& backup) {
-    return backup.directory_id() == change.backup_directory_id() ||
+    return (backup.directory_id() != 0 &&
+            backup.directory_id() == change.backup_directory_id()) ||
            backup.run_time() < floor;
   };
   backups.erase(std::remove_if(backups.begin(), backups.end(), is_obsolete),
@@ -44,11 +62,7 @@ void update_recurring_backups(const pb::SettingsChange& change,
   backup.set_directory_id(change.backup_directory_id());
   backup.set_end_time(change.backup_time());
   backup.set_run_time(now);
-  backup.set_is_first_run(change.is_first_backup_run());
-  if (backups.size() <= kMaxRecurringBackupCount) return;
-  const auto first_run =
-      std::ranges::find_if(backups, &pb::RecurringBackup::is_first_run);
-  backups.erase(first_run == backups.end() ? backups.begin() : first_run);
+  if (backups.size() > kMaxRecurringBackupCount) merge_closest_backups(state);
 }
 
 }  // namespace
@@ -79,8 +93,7 @@ bool record_backup_run(const pb::SettingsChange& change, pb::Settings settings,
 std::optional<pb::Settings> raise_retention_floor(pb::Settings settings,
                                                   const pb::Genesis& genesis,
                                                   const pb::ControlState& state,
-                                                  Time commit_time,
-                                                  bool is_free_space_critical) {
+                                                  Time commit_time) {
   if (settings.retention() == 0) return std::nullopt;
   const Time floor = std::max<Time>(genesis.start_time(),
                                     get_retention_floor(settings, commit_time));
@@ -91,13 +104,32 @@ std::optional<pb::Settings> raise_retention_floor(pb::Settings settings,
           get_newest_model_version(genesis)) {
     return std::nullopt;
   }
-  const Time next_floor = std::min<Time>(
-      commit_time - settings.retention(),
-      find_earliest_backup_end(state, floor, is_free_space_critical));
+  const Time next_floor =
+      std::min<Time>(commit_time - settings.retention(),
+                     find_earliest_backup_end(state, floor));
   if (next_floor - floor < get_min_downtime(settings)) return std::nullopt;
   settings.set_retention_floor(next_floor);
   count_automatic_change(settings);
   return settings;
+}
+
+std::optional<std::string> describe_limiting_backup(
+    const pb::Settings& settings, const pb::ControlState& state,
+    Time commit_time) {
+  const Time end_time = find_earliest_backup_end(
+      state, get_retention_floor(settings, commit_time));
+  if (settings.retention() == 0 ||
+      end_time >= commit_time - settings.retention())
+    return std::nullopt;
+  std::string subject = "a backup directory";
+  for (const pb::RecurringBackup& backup : state.recurring_backups()) {
+    if (backup.end_time() == end_time && !backup.quoted_path().empty())
+      subject = "the backup directory " + backup.quoted_path();
+  }
+  return fmt::format(
+      "the disks keep the history from {} on, because {} lacks it; run that "
+      "backup, or shorten retention",
+      format_time(end_time), subject);
 }
 
 }  // namespace twinwarp

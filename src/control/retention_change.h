@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <string>
 
 #include "base/time.h"
 #include "consensus/register.pb.h"
@@ -16,13 +17,17 @@ bool record_backup_run(const pb::SettingsChange& change, pb::Settings settings,
                        Time now, pb::ControlState& state);
 
 // For a nearly full disk. The result expires the history that is older than the
-// retention with downtime included, unless a backup directory lacks it. If
-// `is_free_space_critical`, a directory with a single run counts only if that
-// was the last backup. Returns nothing if `settings` need no change.
+// retention with downtime included, unless a backup directory lacks it. Returns
+// nothing if `settings` need no change.
 std::optional<pb::Settings> raise_retention_floor(pb::Settings settings,
                                                   const pb::Genesis& genesis,
                                                   const pb::ControlState& state,
-                                                  Time commit_time,
-                                                  bool is_free_space_critical);
+                                                  Time commit_time);
+
+// Returns a warning that names the backup directory for which a nearly full
+// disk keeps history that is older than the retention, if there is one.
+std::optional<std::string> describe_limiting_backup(
+    const pb::Settings& settings, const pb::ControlState& state,
+    Time commit_time);
 
 }  // namespace twinwarp

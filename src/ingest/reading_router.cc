@@ -316,11 +316,13 @@ void ReadingRouter::finish_submission(
     submission->hold.set_decided_time(watermark);
     return start_submission(submission);
   }
+  const Time reading_time = find_reading_time(*submission);
   const SourceReport report{
       .watermark = batch.get_watermark(),
       .clock_time = batch.watermark ? batch.watermark
                                     : batch.derived_watermark.clock_time,
-      .reading_time = find_reading_time(*submission),
+      .reading_time = reading_time,
+      .is_duplicate = !batch.readings.empty() && reading_time == kMaxTime,
       .is_unregistered = submission->is_unregistered,
       .source_version = submission->source_version.value_or(0),
       .arrival_time = submission->arrival.time};
@@ -375,11 +377,8 @@ std::optional<Time> ReadingRouter::find_decided_time(
   return watermark;
 }
 
-std::optional<Time> ReadingRouter::find_reading_time(
-    const Submission& submission) {
+Time ReadingRouter::find_reading_time(const Submission& submission) {
   const IngestBatch& batch = submission.batch;
-  const DerivedWatermark& derived = batch.derived_watermark;
-  if (!batch.watermark && derived.clock_time) return std::nullopt;
   Time oldest_time = kMaxTime;
   for (std::size_t index = 0; index < batch.readings.size(); ++index) {
     if (submission.result.admissions[index] != Admission::kDuplicate)

@@ -40,7 +40,7 @@ class ReadingRouter {
   bool is_urgent_request(const std::string& source, Time oldest_time) const;
   bool is_known_holder(const std::string& source) const {
     return view_.holders.contains(source) ||
-           view_.limiting_holders.contains(source);
+           view_.announced_holders.contains(source);
   }
   void report_refusal(const std::string& source);
 
@@ -92,7 +92,7 @@ class ReadingRouter {
   // The watermark, but before the readings that are undecided.
   static std::optional<Time> find_decided_time(const Submission& submission);
   // See SourceReport::reading_time.
-  static std::optional<Time> find_reading_time(const Submission& submission);
+  static Time find_reading_time(const Submission& submission);
   // Whether a watermark reaches a coordinator well before the hold would
   // expire.
   bool can_deliver_watermark(const std::string& source) const;

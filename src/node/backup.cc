@@ -87,11 +87,16 @@ absl::Status copy_series_claims(RetryingClient& client,
 }
 
 absl::Status report_backup_time(RetryingClient& client,
-                                const BackupArchive& archive,
-                                bool is_first_run) {
-  const std::string target = fmt::format(
-      "/v1/backup?at={}&directory_id={}&first_run={}",
-      archive.interval.last_time, archive.directory_id, is_first_run);
+                                const pb::Genesis& cluster_genesis,
+                                const BackupArchive& archive) {
+  std::string target =
+      fmt::format("/v1/backup?at={}&directory_id={}",
+                  archive.interval.last_time, archive.directory_id);
+  // The nodes of an earlier release refuse the parameter.
+  if (cluster_genesis.format_version() == kFormatVersion) {
+    target += "&path=" +
+              encode_url_component(fs::absolute(archive.directory).string());
+  }
   const absl::Status status = client.fetch_body(target, "PUT").status();
   // The nodes of an earlier release lack the route.
   return absl::IsNotFound(status) ? absl::OkStatus() : status;
@@ -258,8 +263,7 @@ absl::StatusOr<BackupArchive> back_up_history(
   absl::StatusOr<BackupArchive> archive =
       BackupArchive::open(directory, &cluster.genesis);
   absl::Status status = archive.status();
-  const bool is_first_run = absl::IsNotFound(status);
-  if (is_first_run) {
+  if (absl::IsNotFound(status)) {
     archive = cluster;
     status = start_backup(client, copier, cluster, *archive);
   } else if (status.ok()) {
@@ -271,7 +275,7 @@ absl::StatusOr<BackupArchive> back_up_history(
   status = copier.repair_files(*archive);
   status.Update(archive->write_manifest());
   status.Update(copy_series_claims(client, *archive));
-  status.Update(report_backup_time(client, *archive, is_first_run));
+  status.Update(report_backup_time(client, cluster.genesis, *archive));
   TWINWARP_RETURN_IF_ERROR(status);
   return archive;
 }

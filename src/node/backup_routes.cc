@@ -120,10 +120,7 @@ absl::Status put_backup(ApiContext& context, HttpRequest& request,
   TWINWARP_ASSIGN_OR_RETURN(
       const auto directory_id,
       parse_integer_parameter(request, "directory_id", 0, UINT32_MAX));
-  TWINWARP_ASSIGN_OR_RETURN(const bool is_first_run,
-                            parse_boolean_parameter(request, "first_run"));
   pb::SettingsChange change;
-  change.set_is_first_backup_run(is_first_run);
   change.set_backup_directory_id(directory_id.value_or(0));
   change.set_backup_time(*time);
   context.service.change_settings(
@@ -165,7 +162,7 @@ void add_backup_routes(ApiContext& context) {
   context.router.add_route(
       {.method = "PUT",
        .pattern = "/v1/backup",
-       .query_parameters = {"at", "directory_id", "first_run"},
+       .query_parameters = {"at", "directory_id", "path", "first_run"},
        .handler = bind_context(context, put_backup)});
 }
 

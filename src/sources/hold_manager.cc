@@ -14,10 +14,10 @@ constexpr Duration kLagCheckInterval = 50 * kMillisecond;
 // Bounds the writes while many sources lag.
 constexpr Duration kLagWriteInterval = 500 * kMillisecond;
 
-int count_silent_holders(const pb::HoldLags& lags) {
+int count_used_leases(const pb::HoldLags& lags) {
   return static_cast<int>(std::ranges::count_if(
       lags.entries(),
-      [](const auto& entry) { return entry.silent_duration() > 0; }));
+      [](const auto& entry) { return entry.unblocked_duration() > 0; }));
 }
 
 // These two keep the sources sorted, and move only pointers: thousands of
@@ -94,6 +94,11 @@ void HoldManager::hold_sources(const pb::HoldRequest& request, Time commit_time,
   bool has_future_watermark = false;
   for (pb::HoldRequest::Entry entry : request.entries()) {
     const std::string& source = entry.source();
+    if (is_too_far_ahead(entry.watermark(), clock_.get_time(),
+                         context_.get_settings())) {
+      result.add_wrong_clock_sources(source);
+      continue;
+    }
     // The node may not have known of that close yet.
     if (announcements_.follows_admitted_close(entry))
       entry.set_source_version(result.source_version());
@@ -257,9 +262,9 @@ void HoldManager::store_lags() {
   }
   lags.set_epoch(proposer_.get_ballot());
   lags.set_time(clock_.get_bounded_time());
-  // The next coordinator must not continue a silence that has ended.
+  // The next coordinator must learn of a renewal.
   if (std::abs(lags.time() - stored.time()) < kLagWriteInterval &&
-      count_silent_holders(lags) >= count_silent_holders(stored)) {
+      count_used_leases(lags) >= count_used_leases(stored)) {
     return;
   }
   proposer_.write_state(
@@ -276,12 +281,12 @@ void HoldManager::supervise_sources(bool is_commit_stalled) {
   if (const auto stepped = clock_.get_stepped_time();
       stepped && sources_.confirms_clock_step(*stepped)) {
     clock_.accept_step();
-    sources_.extend_holds(context_.get_running_time());
+    sources_.record_interruption(context_.get_running_time());
   }
   // After a jump of this node's monotonic clock, directives have is_now_behind.
   // Restarted nodes then cannot synchronize their clocks, and refuse sources.
   if (clock_.get_stepped_time() && clock_.is_bound_behind())
-    sources_.extend_holds(context_.get_running_time());
+    sources_.block_sources(context_.get_running_time());
   if (!is_commit_stalled &&
       sources_.expire_holders(clock_.get_bounded_time(),
                               context_.get_running_time())) {
@@ -306,7 +311,7 @@ bool HoldManager::add_status(pb::ClusterStatus& status) const {
   bool is_current = !stepped;
   const auto& holders = proposer_.get_state().sources();
   for (pb::SourceStatus& source : sources_.get_statuses(status.now())) {
-    // Until start_epoch, sources_ is that of this node's last tenure.
+    // Until start_epoch, sources_ is that of this node's last term.
     if (source.holding() &&
         !std::binary_search(holders.begin(), holders.end(), source.name())) {
       continue;

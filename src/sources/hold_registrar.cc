@@ -59,10 +59,15 @@ void HoldRegistrar::register_source(const pb::HoldRequest::Entry& entry,
     return done(absl::UnavailableError(fmt::format(
         "node {} does not know the cluster's time yet", context_.get_index())));
   }
-  if (!is_current(entry.watermark(), arrival))
+  // Only the coordinator decides that a watermark is too far ahead, because a
+  // hypervisor may have stopped all clocks of this machine.
+  const bool is_ahead = is_too_far_ahead(entry.watermark(), clock_.get_time(),
+                                         context_.get_settings());
+  if (!is_ahead && !is_current(entry.watermark(), arrival))
     return done(get_source_version());
   // At another source_version, the known hold may have followed a close.
-  if (is_hold_known(source) && arrival.source_version == view_.source_version &&
+  if (!is_ahead && is_hold_known(source) &&
+      arrival.source_version == view_.source_version &&
       !must_store_watermark(source, entry.decided_time())) {
     record_renewal(source);
     return done(get_source_version());
@@ -96,7 +101,8 @@ void HoldRegistrar::register_source(const pb::HoldRequest::Entry& entry,
     }
     replied_source_version_ =
         std::max(replied_source_version_, reply->source_version());
-    if (reply->source_version() >= view_.source_version) {
+    if (reply->source_version() >= view_.source_version &&
+        std::ranges::count(reply->wrong_clock_sources(), source) == 0) {
       view_.holders.insert(source);
       renewals_[source].stored_watermark = decided_time;
       renewals_[source].suspended_duration = suspended_duration;
@@ -122,6 +128,11 @@ bool HoldRegistrar::is_hold_known(const std::string& source) const {
   // The suspension also delays the timeouts by which it notices the eviction.
   const Duration timeout = context_.get_settings().failure_timeout();
   if (context_.tasks.get_max_input_age() >= timeout) return false;
+  // Nodes that are cut off together respond to each other, but get no waves.
+  if (context_.get_running_time() - view_.directive_time >=
+      get_hold_cache_timeout(context_.get_settings())) {
+    return false;
+  }
   const auto renewal = renewals_.find(source);
   return view_.holders.contains(source) && renewal != renewals_.end() &&
          get_suspended_duration() - renewal->second.suspended_duration <

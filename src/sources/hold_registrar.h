@@ -13,6 +13,12 @@
 
 namespace twinwarp {
 
+// For this long after its last directive, a node acknowledges the watermarks of
+// a known holder without asking the coordinator.
+inline Duration get_hold_cache_timeout(const pb::Settings& settings) {
+  return 2 * settings.failure_timeout() + settings.round_interval();
+}
+
 // Registers sources as holders of the commit point. Requests are merged on
 // their way up the tree, because all gateways may start, or register again, at
 // once.

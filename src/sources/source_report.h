@@ -25,11 +25,11 @@ struct SourceReport {
       is_request_unfinished &= other.is_request_unfinished;
       arrival_time = std::min(arrival_time, other.arrival_time);
     }
-    clock_time = std::max(clock_time, other.clock_time);
-    if (other.reading_time) {
-      reading_time =
-          std::min(reading_time.value_or(kMaxTime), *other.reading_time);
+    if (other.clock_time > clock_time) {
+      clock_time = other.clock_time;
+      is_duplicate = other.is_duplicate;
     }
+    reading_time = std::min(reading_time, other.reading_time);
     wait_duration = std::max(wait_duration, other.wait_duration);
     is_unregistered |= other.is_unregistered;
     source_version = other.source_version;
@@ -40,9 +40,10 @@ struct SourceReport {
   // The newest timestamp in the request. Unlike a derived watermark, it depends
   // only on the source's clock.
   std::optional<Time> clock_time;
-  // The oldest timestamp of a reading that is no duplicate, or kMaxTime. If
-  // empty, `clock_time` is the timestamp of a reading or of a heartbeat.
-  std::optional<Time> reading_time;
+  // The oldest timestamp of a reading that is no duplicate.
+  Time reading_time = kMaxTime;
+  // The request of `clock_time` repeats an earlier one.
+  bool is_duplicate = false;
   // For this long from now, the source waits for the cluster.
   Duration wait_duration = 0;
   // The request was too far from wall-clock to make the source a holder.
@@ -59,7 +60,9 @@ inline void pack_source_report(const SourceReport& report,
                                pb::Watermarks::Entry& entry) {
   if (report.watermark) entry.set_time(*report.watermark);
   if (report.clock_time) entry.set_clock_time(*report.clock_time);
-  if (report.reading_time) entry.set_reading_time(*report.reading_time);
+  if (report.reading_time != kMaxTime)
+    entry.set_reading_time(report.reading_time);
+  entry.set_is_duplicate(report.is_duplicate);
   entry.set_wait_duration(report.wait_duration);
   entry.set_is_unregistered(report.is_unregistered);
   entry.set_source_version(report.source_version);
@@ -68,7 +71,8 @@ inline void pack_source_report(const SourceReport& report,
 }
 
 inline SourceReport unpack_source_report(const pb::Watermarks::Entry& entry) {
-  SourceReport report{.wait_duration = entry.wait_duration(),
+  SourceReport report{.is_duplicate = entry.is_duplicate(),
+                      .wait_duration = entry.wait_duration(),
                       .is_unregistered = entry.is_unregistered(),
                       .source_version = entry.source_version(),
                       .is_request_unfinished = entry.is_request_unfinished()};

@@ -1,7 +1,6 @@
 #include "sources/source_table.h"
 
 #include <algorithm>
-#include <cstdlib>
 
 #include "base/check.h"
 #include "cluster/settings.h"
@@ -12,24 +11,8 @@ namespace {
 
 // How long a silent source that never held remains in the status.
 constexpr Duration kNonHolderLifetime = 10 * kMinute;
-// How long timestamps must advance below the watermark to show a wrong clock.
-constexpr Duration kRegressionDuration = 500 * kMillisecond;
-constexpr int kRegressionCount = 4;
-// Delayed requests arrive in bursts, each of which counts once.
-constexpr Duration kBurstDuration = 100 * kMillisecond;
-// How far such a series may deviate from real time.
-constexpr Duration kRegressionTolerance = 250 * kMillisecond;
-// The least decrease in lag that counts as catching up.
-constexpr Duration kMinimumProgress = 100 * kMillisecond;
-// How long successful requests can keep a source from advancing: one that has
-// its old watermark, and the next one.
-constexpr Duration kMaxWaitWithoutAdvance = 2 * kRequestTimeout;
 // A reading that is older at its report was not current when it was sent.
 constexpr Duration kMinBacklogAge = kCurrentSourceLag + kRequestTimeout;
-
-Duration truncate_to_seconds(Duration duration) {
-  return duration / kSecond * kSecond;
-}
 
 // Returns whether `watermark` is new.
 bool add_recent_watermark(Time watermark, std::vector<Time>& watermarks) {
@@ -71,10 +54,10 @@ void SourceTable::reset_sources(const std::vector<std::string>& holders,
     set_limit(entry, std::max(entry.second.watermark, commit_time));
     if (entry.second.watermark >= commit_time) continue;
     Holder& holder = entry.second;
+    holder.lease.record_advance(commit_time - holder.watermark);
     holder.watermark = commit_time;
     holder.has_reported = false;
-    holder.has_clock_regressed = false;
-    holder.is_silent_since_epoch_start = false;
+    holder.has_clock_stepped = false;
   }
   // The register may have lost the writes that had these versions.
   for (auto& [name, closed] : closed_sources_) closed.source_version = 0;
@@ -83,13 +66,13 @@ void SourceTable::reset_sources(const std::vector<std::string>& holders,
     // The round that commits a later time has logged the loss.
     if (lost.watermark() >= commit_time) unlogged_losses_.insert(lost.name());
   }
-  for (auto& [name, holder] : holders_) resume_hold(holder, running_time);
+  record_interruption(running_time);
 }
 
 void SourceTable::restore_hold(const std::string& source,
                                const StoredHold& stored, Time commit_time,
                                Time running_time) {
-  // This node may remember an earlier hold from its last tenure.
+  // This node may remember an earlier hold from its last term.
   if (const auto known = holders_.find(source);
       known != holders_.end() && known->second.version != stored.version) {
     erase_holder(known);
@@ -123,37 +106,17 @@ void SourceTable::restore_lags(const pb::HoldLags& lags, std::uint64_t epoch,
   std::map<std::string, pb::HoldLags::Entry> entries;
   for (const auto& entry : lags.entries()) entries[entry.source()] = entry;
   for (auto& [name, holder] : holders_) {
-    const pb::HoldLags::Entry& entry = entries[name];
-    holder.evaluation_time =
-        running_time - std::max<Duration>(now - lags.time(), 0);
-    holder.own_lag = entry.own_lag();
-    holder.advance_time = holder.own_time - entry.silent_duration();
-    holder.is_silent_since_epoch_start = entry.silent_duration() > 0;
-    holder.is_catch_up_restarted = entry.is_catch_up_restarted();
-    holder.catch_up.reset();
-    if (entry.has_catch_up_duration()) {
-      holder.catch_up = {entry.own_lag(),
-                         holder.own_time + entry.catch_up_duration()};
-    }
+    holder.lease.restore_entry(
+        entries[name], running_time - std::max<Duration>(now - lags.time(), 0));
   }
 }
 
 pb::HoldLags SourceTable::list_lags() const {
   pb::HoldLags lags;
   for (const auto& [name, holder] : holders_) {
-    const Duration silent_duration =
-        holder.is_silent_since_epoch_start
-            ? truncate_to_seconds(holder.own_time - holder.advance_time)
-            : 0;
-    if (holder.own_lag <= kCurrentSourceLag && silent_duration == 0) continue;
-    pb::HoldLags::Entry& entry = *lags.add_entries();
-    entry.set_source(name);
-    entry.set_own_lag(truncate_to_seconds(holder.own_lag));
-    entry.set_silent_duration(silent_duration);
-    entry.set_is_catch_up_restarted(holder.is_catch_up_restarted);
-    if (holder.catch_up) {
-      entry.set_catch_up_duration(truncate_to_seconds(
-          holder.catch_up->deadline - holder.own_time + kSecond - 1));
+    if (auto entry = holder.lease.create_entry()) {
+      entry->set_source(name);
+      *lags.add_entries() = *std::move(entry);
     }
   }
   return lags;
@@ -177,8 +140,16 @@ Time SourceTable::find_lowest_watermark() const {
   return lowest;
 }
 
-void SourceTable::extend_holds(Time running_time) {
-  for (auto& [name, holder] : holders_) restart_hold(holder, running_time);
+void SourceTable::record_interruption(Time running_time) {
+  for (auto& [name, holder] : holders_)
+    holder.lease.record_interruption(running_time);
+}
+
+void SourceTable::block_sources(Time running_time) {
+  for (auto& [name, holder] : holders_) {
+    holder.lease.record_wait(kClientRetryDuration, /*has_failed=*/true,
+                             running_time);
+  }
 }
 
 bool SourceTable::add_holder(const std::string& source, Time commit_time,
@@ -187,7 +158,7 @@ bool SourceTable::add_holder(const std::string& source, Time commit_time,
   if (!is_new) return false;
   entry->second.version = source_version;
   set_watermark(*entry, commit_time);
-  restart_hold(entry->second, running_time);
+  entry->second.lease = HoldLease(running_time);
   erase_lost_source(source);
   non_holders_.erase(source);
   closed_sources_.erase(source);
@@ -257,54 +228,23 @@ void SourceTable::record_report(const std::string& source,
   }
   Holder& holder = found->second;
   if (report.wait_duration > 0) {
-    holder.wait_end_time =
-        std::max(holder.wait_end_time, running_time + report.wait_duration);
-  }
-  if (report.wait_duration > kUndecidedWaitDuration) {
-    holder.retry_end_time = holder.wait_end_time;
+    holder.lease.record_wait(
+        report.wait_duration,
+        /*has_failed=*/report.wait_duration > kUndecidedWaitDuration,
+        running_time);
   }
   if (report.source_version < holder.version) return;
-  const Time reading_time =
-      report.reading_time.value_or(report.clock_time.value_or(kMaxTime));
-  holder.reading_time = std::min(holder.reading_time, reading_time);
-  holder.has_late_reading |= reading_time <= holder.watermark;
+  holder.reading_time = std::min(holder.reading_time, report.reading_time);
+  holder.has_late_reading |= report.reading_time <= holder.watermark;
   if (!report.watermark && !report.clock_time) return;
-  const bool has_late_reading = std::exchange(holder.has_late_reading, false);
-  const bool may_be_copy =
-      report.watermark &&
-      !add_recent_watermark(*report.watermark, holder.recent_watermarks) &&
-      *report.watermark <= holder.watermark &&
-      *report.watermark >= holder.watermark - kDelayedRequestLifetime;
   holder.clock_time = report.clock_time;
-  // A small step back is harmless while the watermarks stay current.
-  const Duration tolerance = report.is_unregistered ? 0 : kCurrentSourceLag;
-  if (report.clock_time && holder.has_reported &&
-      *report.clock_time < holder.watermark - tolerance) {
-    // A source with a larger disorder keeps its earlier watermarks, and stays
-    // within the lag that a hold allows.
-    const bool is_clock_step =
-        has_late_reading ||
-        *report.clock_time < holder.watermark - kCurrentSourceLag -
-                                 get_max_hold(settings_, source);
-    return detect_regression(holder, *report.clock_time, may_be_copy,
-                             is_clock_step, running_time);
-  }
-  // After a step back, a source may send few timestamps below its watermark, or
-  // repeat earlier ones. Unlike delayed copies, its series continues above it.
-  if (holder.regression && holder.regression->can_continue() &&
-      report.clock_time && report.is_unregistered) {
-    detect_regression(holder, *report.clock_time, may_be_copy, false,
-                      running_time);
-    if (holder.regression && !holder.regression->can_continue())
-      holder.regression.reset();
-  } else {
-    holder.regression.reset();
-  }
-  if (report.watermark && *report.watermark >= holder.watermark) {
-    holder.has_advanced |= *report.watermark > holder.watermark;
+  detect_clock_step(holder, report, get_max_hold(settings_, source),
+                    running_time);
+  if (!report.watermark) return;
+  add_recent_watermark(*report.watermark, holder.recent_watermarks);
+  if (*report.watermark >= holder.watermark) {
+    holder.lease.record_advance(*report.watermark - holder.watermark);
     holder.has_reported = true;
-    holder.wait_without_advance -= std::min(
-        holder.wait_without_advance, *report.watermark - holder.watermark);
     set_watermark(*found, *report.watermark);
   }
 }
@@ -319,7 +259,7 @@ bool SourceTable::expire_holders(Time now, Time running_time) {
       continue;
     }
     const bool has_wrong_clock =
-        holder.has_clock_regressed ||
+        holder.has_clock_stepped ||
         is_too_far_ahead(holder.watermark, now, settings_);
     lost_sources_.push_back(
         create_source_status(name, holder.watermark, false,
@@ -405,123 +345,45 @@ std::vector<pb::SourceStatus> SourceTable::get_statuses(Time now) const {
   return statuses;
 }
 
-void SourceTable::restart_hold(Holder& holder, Time running_time) {
-  holder.evaluation_time = running_time;
-  holder.advance_time = holder.own_time;
-  holder.wait_without_advance = 0;
-  holder.was_interrupted = true;
-  if (holder.catch_up && !std::exchange(holder.is_catch_up_restarted, true))
-    holder.catch_up.reset();
-}
-
-// If every epoch restarted the timeout, frequent epochs would let a dead source
-// stop the commit point without bound.
-void SourceTable::resume_hold(Holder& holder, Time running_time) {
-  const bool continues_timeout =
-      holder.is_silent_since_epoch_start &&
-      running_time - holder.evaluation_time < kClientRetryDuration;
-  const Duration advance_time = holder.advance_time;
-  restart_hold(holder, running_time);
-  if (continues_timeout) holder.advance_time = advance_time;
-  holder.is_silent_since_epoch_start = true;
-}
-
-// Neither a reordered request nor one delayed copy may start a series that the
-// regular requests of a lagging source continue.
-bool SourceTable::Regression::can_continue() const {
-  return is_sustained || (is_large_step && (count > 1 || original_count > 0));
-}
-
-// Retries, and nodes that repeat what an epoch may have lost, deliver old
-// timestamps in any order. A clock that stepped back produces a series that
-// advances in real time below the watermark.
-void SourceTable::detect_regression(Holder& holder, Time clock_time,
-                                    bool may_be_copy, bool is_clock_step,
-                                    Time running_time) {
-  const Duration offset =
-      std::clamp(clock_time, kMinTime / 4, kMaxTime / 2) - running_time;
-  std::optional<Regression>& series = holder.regression;
-  // With coarse timestamps, several requests in a row have the same one.
-  if (series && clock_time == series->last_clock_time) {
-    series->is_clock_step |= is_clock_step;
+void SourceTable::detect_clock_step(Holder& holder, const SourceReport& report,
+                                    Duration max_hold, Time running_time) {
+  const bool has_late_reading = std::exchange(holder.has_late_reading, false);
+  if (!report.clock_time) return;
+  const Time time = *report.clock_time;
+  // A source that allows for more disorder keeps its earlier watermarks, and
+  // stays within the lag that a hold allows.
+  const Duration tolerance =
+      has_late_reading ? 0 : kCurrentSourceLag + max_hold;
+  if (holder.has_reported && !report.is_duplicate &&
+      time < holder.watermark - tolerance) {
+    holder.clock_steps.suspect_step(time, holder.watermark, running_time);
+  }
+  const bool may_be_copy =
+      report.is_duplicate ||
+      (report.watermark <= holder.watermark &&
+       report.watermark >= holder.watermark - kDelayedRequestLifetime &&
+       std::ranges::count(holder.recent_watermarks, report.watermark) > 0);
+  if (!holder.clock_steps.record_timestamp(time, may_be_copy, running_time))
     return;
-  }
-  if (!series || clock_time < series->last_clock_time ||
-      std::abs(offset - series->offset) > kRegressionTolerance) {
-    series = {.start_time = running_time,
-              .offset = offset,
-              .is_large_step =
-                  clock_time < holder.watermark - 2 * kRegressionTolerance};
-  }
-  series->last_clock_time = clock_time;
-  series->is_clock_step |= is_clock_step;
-  if (series->count == 0 ||
-      running_time - series->count_time >= kBurstDuration) {
-    ++series->count;
-    series->original_count += may_be_copy ? 0 : 1;
-    series->count_time = running_time;
-  }
-  series->is_sustained =
-      series->count >= kRegressionCount &&
-      running_time - series->start_time >= kRegressionDuration;
-  holder.has_clock_regressed = series->is_sustained && series->is_clock_step &&
-                               series->original_count >= kRegressionCount;
-}
-
-Duration SourceTable::take_wait_duration(Holder& holder,
-                                         Time running_time) const {
-  const Time start_time = holder.evaluation_time;
-  TWINWARP_CHECK(start_time <= running_time);
-  const Duration duration =
-      std::clamp(holder.wait_end_time, start_time, running_time) - start_time;
-  // Overload queues the requests of all holders but the lowest.
-  if (holder.retry_end_time > start_time ||
-      (is_overloaded_ && holder.limit > limits_.begin()->first)) {
-    holder.wait_without_advance = 0;
-    return duration;
-  }
-  holder.wait_without_advance += duration;
-  return holder.wait_without_advance <= kMaxWaitWithoutAdvance ? duration : 0;
+  // A step is harmless while the watermark is close to wall-clock.
+  holder.has_clock_stepped |= holder.lease.get_lag() < -kCurrentSourceLag ||
+                              (holder.lease.get_own_lag() > kCurrentSourceLag &&
+                               report.is_unregistered);
+  if (time > holder.watermark && !report.is_unregistered)
+    holder.clock_steps = {};
 }
 
 bool SourceTable::evaluate_hold(Holder& holder, Duration max_hold, Time now,
                                 Time running_time) const {
-  if (holder.has_clock_regressed) return false;
-  const Duration wait_duration = take_wait_duration(holder, running_time);
-  const Time start_time = std::exchange(holder.evaluation_time, running_time);
-  holder.own_time += running_time - start_time - wait_duration;
-  const Duration lag = now - std::min(holder.watermark, now);
-  if (std::exchange(holder.was_interrupted, false))
-    holder.excused_lag = lag - std::min(holder.own_lag, lag);
-  holder.excused_lag =
-      is_overloaded_ ? lag : std::min(holder.excused_lag + wait_duration, lag);
-  holder.own_lag = lag - holder.excused_lag;
-
-  holder.has_sent_backlog |=
-      std::exchange(holder.reading_time, kMaxTime) < now - kMinBacklogAge;
-  const bool has_advanced = std::exchange(holder.has_advanced, false);
-  if ((!has_advanced && lag > kCurrentSourceLag) ||
-      is_too_far_ahead(holder.watermark, now, settings_)) {
-    return holder.own_time - holder.advance_time <= max_hold;
-  }
-  holder.advance_time = holder.own_time;
-  // Slow requests limit the speed of a watermark only if it follows a backlog.
-  if (std::exchange(holder.has_sent_backlog, false) || lag <= kCurrentSourceLag)
-    holder.wait_without_advance = 0;
-  holder.is_silent_since_epoch_start = false;
-
-  const Duration own_lag = holder.own_lag;
-  if (own_lag <= kCurrentSourceLag + max_hold) {
-    holder.catch_up.reset();
-    holder.is_catch_up_restarted = false;
-    return true;
-  }
-  if (!holder.catch_up ||
-      own_lag <= holder.catch_up->own_lag - kMinimumProgress) {
-    if (holder.catch_up) holder.is_catch_up_restarted = false;
-    holder.catch_up = {own_lag, holder.own_time + max_hold / 2};
-  }
-  return holder.own_time <= holder.catch_up->deadline;
+  const HoldLease::Observation observation{
+      .lag = now - holder.watermark,
+      .is_too_far_ahead = is_too_far_ahead(holder.watermark, now, settings_),
+      .is_cluster_overloaded = is_overloaded_,
+      .has_backlog =
+          std::exchange(holder.reading_time, kMaxTime) < now - kMinBacklogAge,
+      .is_queued = is_overloaded_ && holder.limit > limits_.begin()->first};
+  return !holder.has_clock_stepped &&
+         holder.lease.update_lease(observation, max_hold, running_time);
 }
 
 void SourceTable::set_watermark(Holders::value_type& holder, Time watermark) {

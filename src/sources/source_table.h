@@ -11,12 +11,12 @@
 #include "base/time.h"
 #include "cluster/cluster.pb.h"
 #include "consensus/register.pb.h"
+#include "sources/clock_step_detector.h"
+#include "sources/hold_lease.h"
 #include "sources/source_report.h"
 
 namespace twinwarp {
 
-// A source is current while its watermark is within this of wall-clock.
-inline constexpr Duration kCurrentSourceLag = 2 * kSecond;
 // How long requests of a closed source may still arrive.
 inline constexpr Duration kDelayedRequestLifetime = 10 * kSecond;
 
@@ -50,9 +50,8 @@ class SourceTable {
   // `settings` must outlive the table.
   explicit SourceTable(const pb::Settings& settings) : settings_(settings) {}
 
-  // Adopts the register's lists and starts max_hold afresh for each holder,
-  // unless it was silent for the whole last epoch and the interruption was
-  // short. A holder that has not been heard is at `commit_time`.
+  // Adopts the register's lists after an interruption. A holder that has not
+  // been heard is at `commit_time`.
   void reset_sources(const std::vector<std::string>& holders,
                      std::vector<pb::SourceStatus> lost_sources,
                      Time commit_time, Time running_time);
@@ -65,18 +64,17 @@ class SourceTable {
   // last epoch. Call it between restore_hold and reset_sources.
   void restore_lags(const pb::HoldLags& lags, std::uint64_t epoch, Time now,
                     Time running_time);
-  // Only the entries. Their durations are rounded to whole seconds in the
-  // source's favor, so that they change rarely.
+  // Only the entries.
   pb::HoldLags list_lags() const;
   // The recent watermarks of a holder that could still start a hold.
   std::vector<Time> list_current_watermarks(const std::string& source,
                                             Time now) const;
   // Of the holders' durable watermarks; kMaxTime without a holder.
   Time find_lowest_watermark() const;
-  // Starts max_hold afresh after a stall that was not the sources' fault.
-  void extend_holds(Time running_time);
-  // While the cluster is overloaded, only silence counts against a hold: a
-  // source may be behind because another one on its machine waits.
+  // These three apply to every HoldLease.
+  void record_interruption(Time running_time);
+  // Has the effect of a failed request.
+  void block_sources(Time running_time);
   void set_overloaded(bool is_overloaded) { is_overloaded_ = is_overloaded; }
 
   // Returns false if `source` already holds. `source_version` is the
@@ -137,35 +135,6 @@ class SourceTable {
   std::vector<pb::SourceStatus> get_statuses(Time now) const;
 
  private:
-  // An unbroken, advancing series of timestamps that starts below
-  // Holder::watermark.
-  struct Regression {
-    Time start_time;
-    // The first timestamp minus start_time.
-    Duration offset;
-    // Whether the first timestamp is below Holder::watermark by more than the
-    // series may deviate from real time.
-    bool is_large_step;
-    Time last_clock_time;
-    int count;
-    // The running time of the last report that counted.
-    Time count_time;
-    // The part of `count` that cannot be delayed copies of earlier requests.
-    int original_count;
-    // Whether the series is too long and regular to be a coincidence.
-    bool is_sustained;
-    // Whether a larger disorder cannot explain the series.
-    bool is_clock_step;
-
-    // Whether timestamps from Holder::watermark on may continue the series.
-    bool can_continue() const;
-  };
-  // A holder that is too far behind must reduce `own_lag` before `deadline`,
-  // which is a Holder::own_time.
-  struct CatchUpTarget {
-    Duration own_lag;
-    Duration deadline;
-  };
   struct Holder {
     // The source_version at the start of the hold.
     std::uint64_t version = 0;
@@ -176,45 +145,16 @@ class SourceTable {
     std::vector<Time> recent_watermarks;
     // Whether `watermark` came from the source and not from the commit time.
     bool has_reported = false;
-    // Since the last evaluation.
-    bool has_advanced = false;
     // Of the last request; empty if that had no timestamp.
     std::optional<Time> clock_time;
-    // The oldest SourceReport::reading_time since the last evaluation.
+    // The oldest SourceReport::reading_time since the last expire_holders.
     Time reading_time = kMaxTime;
-    // Whether it has sent old readings since its last advance.
-    bool has_sent_backlog = false;
     // Whether it has sent a new reading at or before `watermark` since its last
     // watermark, which may have a request of its own.
     bool has_late_reading = false;
-    std::optional<Regression> regression;
-    bool has_clock_regressed = false;
-
-    // The running times of the last evaluation, and until which the source
-    // waits for the cluster.
-    Time evaluation_time = 0;
-    Time wait_end_time = kMinTime;
-    // The same, for failed requests only.
-    Time retry_end_time = kMinTime;
-    // How much longer it has waited than its watermark has advanced, since it
-    // was current or advanced over a backlog, a request failed, or the cluster
-    // was interrupted.
-    Duration wait_without_advance = 0;
-    // The running time during which the source did not wait for the cluster.
-    Duration own_time = 0;
-    // The own_time at which it last advanced or was current.
-    Duration advance_time = 0;
-    // Whether it has neither advanced nor been current in this epoch.
-    bool is_silent_since_epoch_start = false;
-    // The part of its lag that the cluster caused.
-    Duration excused_lag = 0;
-    // The remainder, at the last evaluation.
-    Duration own_lag = 0;
-    // Whether the next evaluation excuses any growth of the lag.
-    bool was_interrupted = false;
-    std::optional<CatchUpTarget> catch_up;
-    // Whether an interruption has restarted catch_up since the last progress.
-    bool is_catch_up_restarted = false;
+    ClockStepDetector clock_steps;
+    bool has_clock_stepped = false;
+    HoldLease lease;
   };
   // A source whose watermarks are too far from wall-clock for it to hold.
   struct NonHolder {
@@ -229,13 +169,8 @@ class SourceTable {
   };
   using Holders = std::map<std::string, Holder>;
 
-  static void restart_hold(Holder& holder, Time running_time);
-  static void resume_hold(Holder& holder, Time running_time);
-  // Returns the part of the time since the last evaluation that is excused.
-  Duration take_wait_duration(Holder& holder, Time running_time) const;
-  static void detect_regression(Holder& holder, Time clock_time,
-                                bool may_be_copy, bool is_clock_step,
-                                Time running_time);
+  static void detect_clock_step(Holder& holder, const SourceReport& report,
+                                Duration max_hold, Time running_time);
   // Returns whether `holder` may go on holding.
   bool evaluate_hold(Holder& holder, Duration max_hold, Time now,
                      Time running_time) const;

@@ -1,6 +1,5 @@
 #include "sources/source_table.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <functional>
@@ -28,6 +27,9 @@ class SourceTableTest : public testing::Test {
             "gateway",
             {.watermark = time,
              .clock_time = time,
+             .reading_time =
+                 has_readings_ && !are_readings_duplicates_ ? time : kMaxTime,
+             .is_duplicate = are_readings_duplicates_,
              .is_unregistered = time < now_ - kCurrentSourceLag},
             now_);
       }
@@ -42,6 +44,8 @@ class SourceTableTest : public testing::Test {
   SourceTable table_{settings_};
   Time now_ = 0;
   Duration flush_interval_ = kFlushInterval;
+  bool has_readings_ = true;
+  bool are_readings_duplicates_ = false;
 };
 
 TEST_F(SourceTableTest, SilentSourceHoldsForMaxHoldAfterFallingBehind) {
@@ -65,6 +69,7 @@ TEST_F(SourceTableTest, SourceThatFallsFurtherBehindExpires) {
 }
 
 TEST_F(SourceTableTest, SourceWithAConstantLagHoldsUpToMaxHoldBeyondCurrent) {
+  has_readings_ = false;
   const auto run_with_lag = [this](Duration lag) {
     run_until(now_ + kMinute,
               [lag](Time now) { return std::max<Time>(0, now - lag); });
@@ -135,7 +140,7 @@ TEST_F(SourceTableTest, ClockThatStepsBackEndsTheHoldButARetryDoesNot) {
   run_until(100 * kSecond, [](Time now) { return now; });
   run_until(101 * kSecond, [](Time) { return 50 * kSecond; });
   EXPECT_EQ(get_state(), "current");
-  run_until(102 * kSecond, [](Time now) { return now - kMinute; });
+  run_until(102200 * kMillisecond, [](Time now) { return now - kMinute; });
   EXPECT_EQ(get_state(), "wrong_clock");
 }
 
@@ -144,7 +149,7 @@ TEST_F(SourceTableTest, TwoBurstsOfDelayedRequestsAreNoClockStep) {
   for (const Time arrival_time : {now_, now_ + 600 * kMillisecond}) {
     for (const Time time :
          {arrival_time - 4 * kSecond + 1, arrival_time - 4 * kSecond + 2}) {
-      table_.record_report("gateway", {time, time}, arrival_time);
+      table_.record_report("gateway", {time, time, time}, arrival_time);
     }
   }
   now_ += kSecond;
@@ -177,7 +182,7 @@ TEST_F(SourceTableTest, SlowRequestsThatAdvanceOrFailKeepTheHold) {
 TEST_F(SourceTableTest, LaggingSourceExpiresDespiteFrequentEpochs) {
   while (now_ < 40 * kSecond && get_state() != "expired") {
     table_.reset_sources({"gateway"}, {}, now_ / 20, now_);
-    table_.extend_holds(now_);
+    table_.record_interruption(now_);
     run_until(now_ + 4 * kSecond, [](Time now) { return now / 20; });
   }
   EXPECT_EQ(get_state(), "expired");
@@ -189,13 +194,14 @@ TEST_F(SourceTableTest, LargerDisorderIsNoClockStep) {
   EXPECT_EQ(get_state(), "current");
 }
 
-// Known issue: Delayed copies of its requests can end a source's hold.
 TEST_F(SourceTableTest, DuplicatesOfForgottenWatermarksAreNoClockStep) {
   run_until(40 * kSecond, [](Time now) { return now; });
   ASSERT_EQ(get_state(), "current");
   run_until(42 * kSecond, [](Time now) { return now - 30 * kSecond; });
-  const std::string state(get_state());
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(state, "wrong_clock"), "wrong_clock");
+  EXPECT_NE(get_state(), "wrong_clock");
+  are_readings_duplicates_ = true;
+  run_until(50 * kSecond, [](Time now) { return now - 30 * kSecond; });
+  EXPECT_EQ(get_state(), "behind");
 }
 
 TEST_F(SourceTableTest, EvenlyDelayedDuplicatesAreNoClockStep) {
@@ -213,7 +219,8 @@ TEST_F(SourceTableTest, BacklogAfterDelayedDuplicatesIsNoClockStep) {
 
 TEST_F(SourceTableTest, SmallClockStepEndsAHoldThatIsNoLongerCurrent) {
   run_until(10 * kSecond, [](Time now) { return now - kSecond; });
-  run_until(11 * kSecond, [](Time now) { return now - 2250 * kMillisecond; });
+  run_until(11200 * kMillisecond,
+            [](Time now) { return now - 2250 * kMillisecond; });
   EXPECT_EQ(get_state(), "wrong_clock");
 }
 
@@ -249,7 +256,10 @@ TEST_F(SourceTableTest, OneRequestEachSecondShowsASmallClockStep) {
 TEST_F(SourceTableTest, AConstantLagAfterOneDelayedDuplicateIsNoClockStep) {
   flush_interval_ = kSecond;
   run_until(10 * kSecond, [](Time now) { return now - kSecond; });
-  run_until(20 * kSecond, [](Time now) { return now - 3 * kSecond; });
+  run_until(20 * kSecond, [this](Time now) {
+    are_readings_duplicates_ = now == 10 * kSecond;
+    return now - 3 * kSecond;
+  });
   EXPECT_EQ(get_state(), "behind");
 }
 
@@ -258,6 +268,56 @@ TEST_F(SourceTableTest, AReorderedRequestOfALaggingSourceIsNoClockStep) {
     return now - 3 * kSecond - (now == 10 * kSecond ? 150 * kMillisecond : 0);
   });
   EXPECT_EQ(get_state(), "behind");
+}
+
+TEST_F(SourceTableTest, ASlowBacklogAfterOneDelayedHeartbeatIsNoClockStep) {
+  run_until(kMinute, [](Time now) { return now; });
+  has_readings_ = false;
+  run_until(now_ + kFlushInterval, [](Time) { return kSecond; });
+  run_until(now_ + 5 * kSecond);
+  has_readings_ = true;
+  run_until(2 * kMinute, [](Time now) { return now - 5 * kSecond; });
+  EXPECT_EQ(get_state(), "behind");
+}
+
+TEST_F(SourceTableTest, ASilentSourceHoldsWhileAllSourcesAreBlocked) {
+  while (now_ < kMinute) {
+    table_.block_sources(now_);
+    run_until(now_ + kSecond);
+  }
+  run_until(now_ + kMaxHold);
+  EXPECT_EQ(get_state(), "behind");
+  run_until(now_ + kClientRetryDuration);
+  EXPECT_EQ(get_state(), "expired");
+}
+
+TEST_F(SourceTableTest, SilentSourceExpiresDespiteFrequentStalls) {
+  while (now_ < 2 * kMaxHold) {
+    run_until(now_ + 4 * kSecond);
+    table_.record_interruption(now_);
+  }
+  EXPECT_EQ(get_state(), "expired");
+}
+
+TEST_F(SourceTableTest, OnlySilenceCountsDuringOverload) {
+  table_.set_overloaded(true);
+  run_until(kMinute, [](Time now) { return now / 10; });
+  EXPECT_EQ(get_state(), "behind");
+  run_until(now_ + kMaxHold + kSecond);
+  EXPECT_EQ(get_state(), "expired");
+}
+
+TEST_F(SourceTableTest, ABacklogAfterAHarmlessStepIsNoClockStep) {
+  for (const Duration stepped_duration : {kFlushInterval, kMinute}) {
+    run_until(now_ + 10 * kSecond, [](Time now) { return now; });
+    run_until(now_ + stepped_duration,
+              [](Time now) { return now - kSecond - 1; });
+    run_until(now_ + 5 * kSecond);
+    run_until(now_ + 6 * kSecond, [end_time = now_ + 6 * kSecond](Time now) {
+      return 2 * now - end_time - 1;
+    });
+    EXPECT_EQ(get_state(), "current") << "duration=" << stepped_duration;
+  }
 }
 
 }  // namespace

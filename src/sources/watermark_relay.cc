@@ -53,8 +53,7 @@ void WatermarkRelay::publish_report(const std::string& source,
         report.source_version > last.report.source_version) {
       last = {{.watermark = report.watermark,
                .clock_time = report.clock_time,
-               // A repeat contains no new reading.
-               .reading_time = kMaxTime,
+               .is_duplicate = true,
                .source_version = report.source_version,
                .is_request_unfinished = report.is_request_unfinished,
                .arrival_time = report.arrival_time},

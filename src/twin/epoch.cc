@@ -330,7 +330,6 @@ void Epoch::report_wave(const Wave& wave) {
 void Epoch::add_warnings(pb::Report& report) const {
   const DiskSpace space = context_.storage.get_space();
   report.set_is_free_space_low(is_free_space_low(space));
-  report.set_is_free_space_critical(is_free_space_critical(space));
   if (is_disk_nearly_full(space)) {
     report.set_is_disk_nearly_full(true);
     report.add_problems(fmt::format(

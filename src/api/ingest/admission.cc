@@ -462,9 +462,17 @@ Refusal ReadingAdmission::describe_refusal(const Submission& submission,
   };
   switch (submission.result.admissions[position]) {
     case Admission::kTooLate:
-      return create_refusal(RefusalCode::kTooLate,
-                            "time is at or before commit_point=" +
-                                format_time(submission.result.commit_point));
+      return create_refusal(
+          RefusalCode::kTooLate,
+          fmt::format(
+              "time is at or before commit_point={}{}",
+              format_time(submission.result.commit_point),
+              submission.derived_watermark.time &&
+                      !submission.request.heartbeat_time
+                  ? "; if the network delayed a heartbeat without a timestamp "
+                    "by more than max_disorder, that released the time, so "
+                    "send a watermark or a timestamp in heartbeats"
+                  : ""));
     case Admission::kTooFarAhead:
       return create_refusal(
           RefusalCode::kTooFarAhead,

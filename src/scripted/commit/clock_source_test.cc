@@ -1,7 +1,5 @@
 // Tests of a machine whose monotonic clock is wrong, like its wall-clock.
 
-#include <gtest/gtest-spi.h>
-
 #include "scripted/cluster_fixture.h"
 
 namespace twinwarp::scripted {
@@ -73,7 +71,6 @@ TEST_F(ClockSourceTest, AFastClockOnTheCoordinatorCommitsNoFutureTime) {
   expect_current_commit_point(300 * kMicrosecond);
 }
 
-// Known issue: A wrong clock on the coordinator shortens `lateness`.
 TEST_F(ClockSourceTest, AJumpOnTheCoordinatorDoesNotShortenLateness) {
   ClusterOptions options;
   options.settings.set_lateness(200 * kMillisecond);
@@ -85,8 +82,16 @@ TEST_F(ClockSourceTest, AJumpOnTheCoordinatorDoesNotShortenLateness) {
   };
   ASSERT_FALSE(cluster.run_until(2 * kSecond, is_early));
   advance_clocks(0, 10 * kMinute);
-  const bool was_early = cluster.run_until(2 * kSecond, is_early);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(was_early), "was_early");
+  EXPECT_FALSE(cluster.run_until(2 * kSecond, is_early));
+}
+
+TEST_F(ClockSourceTest, AJumpOnTheCoordinatorGivesNoFutureArrivalTime) {
+  ScriptedCluster& cluster = start_cluster();
+  advance_clocks(0, 10 * kMinute);
+  EXPECT_FALSE(cluster.run_until(2 * kSecond, [&] {
+    return cluster.get_service(3).get_earliest_arrival_time() >
+           cluster.get_time();
+  }));
 }
 
 TEST_F(ClockSourceTest, AFollowerReportsNoTimeByALongJump) {

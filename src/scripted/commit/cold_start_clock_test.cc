@@ -1,7 +1,5 @@
 // Tests of a monotonic clock that jumps during a cold start.
 
-#include <gtest/gtest-spi.h>
-
 #include "scripted/cluster_fixture.h"
 
 namespace twinwarp::scripted {
@@ -47,14 +45,8 @@ TEST_F(ColdStartClockTest, CommitResumesAfterAShortJump) {
   EXPECT_TRUE(send_watermarks_until_commit());
 }
 
-// Known issue: A clock jump can stop a cold start without two control nodes.
 TEST_F(ColdStartClockTest, CommitResumesAfterALongJump) {
   restart_with_clock_jump(7 * kMinute);
-  const bool has_resumed = send_watermarks_until_commit();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_resumed), "has_resumed");
-  EXPECT_THAT(read_status(3).holding_commit(), testing::HasSubstr("gateway"));
-
-  get_cluster().start_nodes({1, 2});
   EXPECT_TRUE(send_watermarks_until_commit());
 }
 

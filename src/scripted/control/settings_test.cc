@@ -15,10 +15,8 @@ class SettingsTest : public SourceFixture {
                         }))
                     .ok());
   }
-  void record_backup(Time time, std::uint64_t directory_id = 0,
-                     bool is_first_run = false) {
+  void record_backup(Time time, std::uint64_t directory_id = 0) {
     pb::SettingsChange change;
-    change.set_is_first_backup_run(is_first_run);
     change.set_backup_directory_id(directory_id);
     change.set_backup_time(time);
     change_settings(change);
@@ -251,31 +249,34 @@ TEST_F(SettingsTest, ANearlyFullDiskKeepsWhatAnyRecurringBackupLacks) {
   expect_floor(backup_time + 5 * kSecond);
 }
 
-TEST_F(SettingsTest, OnlyCriticalFreeSpaceExpiresWhatASingleBackupRunLacks) {
-  const Time backup_time = start_with_retention();
-  record_backup(backup_time, 1, /*is_first_run=*/true);
-  catch_up_with_nearly_full_disk();
-  const Time last_time = backup_time + 10 * kSecond;
-  record_backup(last_time, 2, /*is_first_run=*/true);
-  get_cluster().run_for(kSecond);
-  EXPECT_TRUE(query_instant(backup_time).ok());
-
-  get_cluster().get_disk(3).free_bytes = std::uint64_t{500} << 20;
-  get_cluster().run_for(2 * kSecond);
-  EXPECT_TRUE(absl::IsOutOfRange(query_instant(last_time - 1)));
-  EXPECT_TRUE(query_instant(last_time).ok());
-}
-
-TEST_F(SettingsTest, SingleBackupRunsEvictNoRecurringBackup) {
+TEST_F(SettingsTest, StatusNamesTheBackupDirectoryThatFillsADisk) {
   const Time backup_time = start_with_retention();
   record_backup(backup_time, 1);
   catch_up_with_nearly_full_disk();
-  for (std::uint64_t directory_id = 2; directory_id < 70; ++directory_id) {
-    record_backup(backup_time + 10 * kSecond, directory_id,
-                  /*is_first_run=*/true);
-  }
+  record_backup(backup_time + 10 * kSecond, 2);
+  get_cluster().get_disk(3).free_bytes = std::uint64_t{500} << 20;
+  get_cluster().run_for(2 * kSecond);
+  EXPECT_TRUE(query_instant(backup_time).ok());
+  EXPECT_THAT(read_status(0).warnings(),
+              ::testing::Contains(::testing::HasSubstr("directory lacks")));
+}
+
+TEST_F(SettingsTest, MoreBackupDirectoriesThanEntriesAllStayProtected) {
+  const Time backup_time = start_with_retention();
+  record_backup(backup_time, 1);
+  catch_up_with_nearly_full_disk();
+  const Time second_time = backup_time + 5 * kSecond;
+  for (std::uint64_t id = 2; id < 70; ++id) record_backup(second_time, id);
   get_cluster().run_for(kSecond);
   EXPECT_TRUE(query_instant(backup_time).ok());
+
+  // Only directory 2 is not extended.
+  for (std::uint64_t id = 1; id < 70; ++id) {
+    if (id != 2) record_backup(second_time + 5 * kSecond, id);
+  }
+  get_cluster().run_for(kSecond);
+  EXPECT_TRUE(query_instant(second_time).ok());
+  EXPECT_TRUE(absl::IsOutOfRange(query_instant(second_time - 1)));
 }
 
 TEST_F(SettingsTest, TheEndOfEachRecurringBackupStaysUntilItIsAbandoned) {

@@ -112,7 +112,7 @@ TEST_F(HoldFaultTest, ALateReadingWithoutAWatermarkShowsAWrongClock) {
   const IngestBatch batch{.source = "gateway",
                           .readings = {{cluster.get_time() - kStep, 1}}};
   ASSERT_TRUE(write_batch(3, batch).ok());
-  for (int index = 0; index < 10; ++index) {
+  for (int index = 0; index < 15; ++index) {
     cluster.run_for(200 * kMillisecond);
     ASSERT_TRUE(send_watermark(2, cluster.get_time() - kStep).ok());
   }
@@ -394,7 +394,6 @@ TEST_F(HoldFaultTest, AHoldSurvivesAClockJumpOfARestartedCoordinator) {
   cluster.get_machine(0).monotonic_clock_error = 10 * kMinute;
   cluster.run_for(200 * kMillisecond);
   cluster.start_nodes({5});
-  cluster.run_for(kSecond);
   ASSERT_FALSE(knows_time(2));
   ASSERT_TRUE(cluster.run_until(10 * kSecond, [&] { return knows_time(2); }));
   cluster.run_for(kMaxHold / 2);

@@ -225,5 +225,45 @@ TEST_F(HoldTest, ALostHoldIsLoggedAfterAllReplicasOfItsGateHaveMoved) {
   EXPECT_EQ(count_outages(), 1);
 }
 
+TEST_F(HoldTest, EveryNodeKnowsEveryHolderAfterARestartOfAllNodes) {
+  ScriptedCluster& cluster = start_cluster();
+  for (const char* source : {"first", "second", "closed"})
+    send_heartbeat(source);
+  cluster.stop_nodes(cluster.list_nodes());
+  cluster.start_nodes(cluster.list_nodes());
+  cluster.run_for(5 * kSecond);
+  ASSERT_TRUE(close_source("closed").ok());
+  for (const NodeIndex node : cluster.list_nodes()) {
+    EXPECT_TRUE(cluster.get_service(node).is_known_holder("first"));
+    EXPECT_TRUE(cluster.get_service(node).is_known_holder("second"));
+    EXPECT_FALSE(cluster.get_service(node).is_known_holder("closed"));
+  }
+}
+
+// Telegraf chooses a random node for each flush, and resends late states.
+TEST_F(HoldTest, ASourceThatReachesOnlyCutOffNodesEqualsADeadOne) {
+  ScriptedCluster& cluster = start_cluster();
+  send_gate_reading();
+  cluster.get_network().cut_links(4, {0, 1, 2, 3});
+  const Time time = cluster.get_time();
+  const IngestBatch batch{.source = "gateway",
+                          .watermark = time,
+                          .readings = {{time, 1}},
+                          .resend_options = {.resends_late_states = true}};
+  while (cluster.get_time() < time + 15 * kSecond)
+    ASSERT_FALSE(write_batch(4, batch).ok());
+  EXPECT_EQ(read_source_state(), "expired");
+  EXPECT_EQ(count_outages(), 1);
+
+  const IngestResult result = write_batch(2, batch).value();
+  EXPECT_EQ(result.admissions.at(0), Admission::kTooLate);
+  ASSERT_TRUE(wait_for_commit(2, kSecond));
+  EXPECT_THAT(list_readings(2, 1),
+              ::testing::ElementsAre(
+                  ::testing::Field(&Reading::time, result.resends.at(0).time)));
+  send_heartbeat();
+  EXPECT_EQ(read_source_state(), "current");
+}
+
 }  // namespace
 }  // namespace twinwarp::scripted

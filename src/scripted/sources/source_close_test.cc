@@ -185,5 +185,24 @@ TEST_F(SourceCloseTest, ALongRoundIntervalDoesNotDelayAClose) {
   EXPECT_EQ(read_source_state(), "");
 }
 
+TEST_F(SourceCloseTest, ANodeCutOffWithItsParentAcknowledgesNoClosedSource) {
+  ScriptedCluster& cluster = start_cluster();
+  ASSERT_TRUE(set_drained(4, true).ok());
+  cluster.run_for(5 * kSecond);
+  IngestBatch batch{.source = "gateway", .watermark = cluster.get_time()};
+  ASSERT_TRUE(write_batch(4, batch).ok());
+  for (const NodeIndex node : {0, 4})
+    cluster.get_network().cut_links(node, {1, 2, 3});
+  ASSERT_TRUE(close_source().ok());
+  batch.watermark = cluster.get_time();
+  const auto result = submit_batch(4, batch);
+  cluster.run_for(100 * kMillisecond);
+  EXPECT_FALSE(result->has_value());
+  cluster.get_network().heal_links();
+  ASSERT_TRUE(write_batch(2, batch).ok());
+  cluster.run_for(4 * kSecond);
+  EXPECT_EQ(read_commit_point(2).value(), batch.watermark);
+}
+
 }  // namespace
 }  // namespace twinwarp::scripted

@@ -38,11 +38,17 @@ def test_second_directory_keeps_the_protection_of_the_first(
     image = tmp_path / "disk.img"
     disk = LoopDisk(image, Path(cluster.nodes[0]["data_dir"]), 512 << 20)
     try:
-        disk.fill_disk(free_bytes=160 << 20)
+        disk.fill_disk(free_bytes=112 << 20)
         cluster.start_node(0)
         cluster.wait_for_commit(time.time_ns())
         wait_until(lambda: get_history_start() >= end_time)
         assert get_history_start() == end_time
+        expected = "directory lacks"
+        wait_until(
+            lambda: any(
+                expected in x for x in cluster.get_json("/v1/status")["warnings"]
+            )
+        )
     finally:
         cluster.stop()
         disk.unmount()

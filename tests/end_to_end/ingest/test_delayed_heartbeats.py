@@ -1,4 +1,4 @@
-"""A heartbeat without a timestamp whose body arrives after its headers."""
+"""A heartbeat without a timestamp that is delayed in part or as a whole."""
 
 import contextlib
 import http.client
@@ -6,6 +6,9 @@ import json
 import time
 from urllib.parse import urlsplit
 
+import pytest
+
+from harness.client import SECOND
 from local_cluster import wait_until
 
 HEARTBEAT = {"source": "gateway", "max_disorder": "500ms", "readings": []}
@@ -24,6 +27,12 @@ def send_delayed_body(cluster, heartbeat, delay_seconds):
         return connection.getresponse().status
 
 
+def acquire_hold(cluster):
+    cluster.send_until_decided("POST", "/v1/readings", HEARTBEAT)
+    sources = cluster.get_json("/v1/status")["sources"]
+    return any(source["holding"] for source in sources)
+
+
 def test_a_heartbeat_that_was_current_at_its_headers_starts_a_hold(start_cluster):
     cluster = start_cluster("--max-hold", "60s", node_count=1)
     heartbeat = {**HEARTBEAT, "max_disorder": "1s"}
@@ -35,15 +44,39 @@ def test_a_heartbeat_that_was_current_at_its_headers_starts_a_hold(start_cluster
 
 def test_a_heartbeat_counts_from_the_arrival_of_its_headers(start_cluster):
     cluster = start_cluster("--max-hold", "60s", node_count=1)
-
-    def acquire_hold():
-        cluster.send_until_decided("POST", "/v1/readings", HEARTBEAT)
-        sources = cluster.get_json("/v1/status")["sources"]
-        return any(source["holding"] for source in sources)
-
-    wait_until(acquire_hold)
+    wait_until(lambda: acquire_hold(cluster))
     assert send_delayed_body(cluster, HEARTBEAT, DELAY_SECONDS) == 200
     time.sleep(0.5)
     (source,) = cluster.get_json("/v1/status")["sources"]
     assert source["holding"]
     assert source["lag_seconds"] > DELAY_SECONDS / 2
+
+
+@pytest.mark.parametrize("has_watermark", [False, True])
+def test_a_delayed_heartbeat_releases_later_readings_unless_it_has_a_watermark(
+    start_cluster, has_watermark
+):
+    cluster = start_cluster("--max-hold", "60s", node_count=1)
+    sensors = cluster.get_json("/v1/sensors")["sensors"]
+    sensor = next(x["name"] for x in sensors if x["kind"] == "analog")
+    wait_until(lambda: acquire_hold(cluster))
+    reading_time = time.time_ns()
+    heartbeat = HEARTBEAT
+    if has_watermark:
+        heartbeat = {"source": "gateway", "watermark": reading_time - 1, "readings": []}
+    # The network delays the whole heartbeat.
+    wait_until(lambda: time.time_ns() > reading_time + 3 * SECOND)
+    cluster.send_until_decided("POST", "/v1/readings", heartbeat)
+    cluster.wait_for_commit(reading_time - has_watermark)
+
+    readings = [{"sensor": sensor, "time": reading_time, "value": 1}]
+    batch = {**heartbeat, "readings": readings}
+    refusals = cluster.send_until_decided("POST", "/v1/readings", batch).json["refused"]
+    cluster.send_until_decided("DELETE", "/v1/sources/gateway")
+    cluster.wait_for_commit(reading_time + 1)
+    query = f"from={reading_time - 1}&to={reading_time + 1}"
+    response = cluster.send_until_decided("GET", f"/v1/readings?{query}")
+    assert response.status == 200
+    assert len(response.body.splitlines()) == has_watermark
+    assert [x["code"] for x in refusals] == ([] if has_watermark else ["too_late"])
+    assert all("delayed a heartbeat" in x["message"] for x in refusals)

@@ -83,8 +83,8 @@ MUTATIONS = [
     ),
     Mutation(
         "expire_advancing_source",
-        "sources/source_table.cc",
-        "std::exchange(holder.has_advanced, false)",
+        "sources/hold_lease.cc",
+        "std::exchange(has_advanced_, false)",
         "ORIGINAL && !MUTANT",
     ),
     Mutation(
