@@ -129,6 +129,8 @@ describes the code of its time. The [docs](../docs) describe the present.
 
 ## Tests, scale and build
 
+- [Rules for tail tolerance, and their model checks](tail-tolerance-rules.md)
+- [A benchmark with stalls and churn](noisy-benchmark.md)
 - [The deterministic fault simulator](fault-simulator.md)
 - [Bugs that the simulator found](simulator-findings.md)
 - [Model checking the register and recovery](model-checking.md)

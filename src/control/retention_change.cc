@@ -62,6 +62,7 @@ void update_recurring_backups(const pb::SettingsChange& change,
   backup.set_directory_id(change.backup_directory_id());
   backup.set_end_time(change.backup_time());
   backup.set_run_time(now);
+  backup.set_quoted_path(change.quoted_backup_path());
   if (backups.size() > kMaxRecurringBackupCount) merge_closest_backups(state);
 }
 

@@ -121,6 +121,13 @@ absl::Status put_backup(ApiContext& context, HttpRequest& request,
       const auto directory_id,
       parse_integer_parameter(request, "directory_id", 0, UINT32_MAX));
   pb::SettingsChange change;
+  // The control register keeps it for each directory.
+  constexpr std::size_t kMaxPathBytes = 256;
+  if (const auto path = request.query.find("path");
+      path != request.query.end()) {
+    change.set_quoted_backup_path(
+        serialize_json(path->second.substr(0, kMaxPathBytes)));
+  }
   change.set_backup_directory_id(directory_id.value_or(0));
   change.set_backup_time(*time);
   context.service.change_settings(

@@ -17,6 +17,7 @@ class SettingsTest : public SourceFixture {
   }
   void record_backup(Time time, std::uint64_t directory_id = 0) {
     pb::SettingsChange change;
+    change.set_quoted_backup_path("backup-" + std::to_string(directory_id));
     change.set_backup_directory_id(directory_id);
     change.set_backup_time(time);
     change_settings(change);
@@ -257,8 +258,9 @@ TEST_F(SettingsTest, StatusNamesTheBackupDirectoryThatFillsADisk) {
   get_cluster().get_disk(3).free_bytes = std::uint64_t{500} << 20;
   get_cluster().run_for(2 * kSecond);
   EXPECT_TRUE(query_instant(backup_time).ok());
-  EXPECT_THAT(read_status(0).warnings(),
-              ::testing::Contains(::testing::HasSubstr("directory lacks")));
+  EXPECT_THAT(
+      read_status(0).warnings(),
+      ::testing::Contains(::testing::HasSubstr("directory backup-1 lacks")));
 }
 
 TEST_F(SettingsTest, MoreBackupDirectoriesThanEntriesAllStayProtected) {

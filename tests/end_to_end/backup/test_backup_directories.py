@@ -43,7 +43,7 @@ def test_second_directory_keeps_the_protection_of_the_first(
         cluster.wait_for_commit(time.time_ns())
         wait_until(lambda: get_history_start() >= end_time)
         assert get_history_start() == end_time
-        expected = "directory lacks"
+        expected = f'directory "{tmp_path / "first"}" lacks'
         wait_until(
             lambda: any(
                 expected in x for x in cluster.get_json("/v1/status")["warnings"]
