@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <ranges>
 
 #include "cluster/version_history.h"
 #include "control/settings_change.h"
@@ -32,10 +31,14 @@ Time find_earliest_backup_end(const pb::ControlState& state, Time floor) {
 void merge_closest_backups(pb::ControlState& state) {
   auto& backups = *state.mutable_recurring_backups();
   std::ranges::sort(backups, {}, &pb::RecurringBackup::end_time);
-  const int index = std::ranges::min(
-      std::views::iota(1, backups.size()), {}, [&backups](int later) {
-        return backups[later].end_time() - backups[later - 1].end_time();
-      });
+  const auto get_gap = [&backups](int later_index) {
+    return backups[later_index].end_time() -
+           backups[later_index - 1].end_time();
+  };
+  int index = 1;
+  for (int candidate = 2; candidate < backups.size(); ++candidate) {
+    if (get_gap(candidate) < get_gap(index)) index = candidate;
+  }
   pb::RecurringBackup& merged = backups[index - 1];
   merged.clear_directory_id();
   merged.clear_quoted_path();
