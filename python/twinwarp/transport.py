@@ -3,6 +3,7 @@
 import json
 import math
 import random
+import ssl
 import time
 from typing import Any, Mapping, NamedTuple, Optional, Sequence
 
@@ -64,6 +65,8 @@ class Transport:
             tls_context = urllib3.util.ssl_.create_urllib3_context()
             # The authority may be an intermediate one.
             tls_context.verify_flags |= _VERIFY_X509_PARTIAL_CHAIN
+            # The default from Python 3.13 on rejects authorities that the nodes accept.
+            tls_context.verify_flags &= ~ssl.VERIFY_X509_STRICT
         self._pool = urllib3.PoolManager(
             num_pools=128, maxsize=8, ca_certs=ca_file, ssl_context=tls_context
         )

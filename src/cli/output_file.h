@@ -1,6 +1,8 @@
 #pragma once
 
 #include <fmt/format.h>
+#include <sys/stat.h>
+#include <unistd.h>
 
 #include <cstdio>
 #include <filesystem>
@@ -16,7 +18,8 @@
 namespace twinwarp {
 
 // Writes a file that the user has named, and touches no other. A regular file
-// is replaced atomically; a symbolic link, pipe or device is written through.
+// is replaced atomically, and keeps its owner and mode; a symbolic link, pipe
+// or device is written through.
 inline void write_output_file(const std::string& path,
                               std::string_view contents) {
   std::error_code ignored;
@@ -35,7 +38,19 @@ inline void write_output_file(const std::string& path,
   }
   const std::string temporary = std::filesystem::path(path).replace_filename(
       fmt::format("twinwarp-{:x}", generate_random_id()));
-  absl::Status result = write_file_durably(temporary, contents);
+  struct stat former = {};
+  const bool replaces_file = stat(path.c_str(), &former) == 0;
+  absl::Status result =
+      write_file_durably(temporary, contents, replaces_file ? 0600 : 0644);
+  if (result.ok() && replaces_file) {
+    // The group's permissions must not pass to another group.
+    if (chown(temporary.c_str(), former.st_uid, former.st_gid) != 0 &&
+        chown(temporary.c_str(), -1, former.st_gid) != 0) {
+      former.st_mode &= ~S_IRWXG;
+    }
+    if (chmod(temporary.c_str(), former.st_mode & ACCESSPERMS) != 0)
+      result = get_file_error("set the mode of", temporary);
+  }
   if (result.ok()) result = rename_durably(temporary, path);
   if (result.ok()) return;
   std::filesystem::remove(temporary, ignored);

@@ -54,7 +54,8 @@ HttpResponse create_overload_response(std::string_view part,
       fmt::format("{} bodies in progress exceed {} bytes", part, limit)));
 }
 
-std::string serialize_header(const HttpResponse& response, bool keeps_alive) {
+std::string serialize_header(const HttpResponse& response, bool keeps_alive,
+                             bool allows_chunks) {
   std::string text = fmt::format(
       "HTTP/1.1 {} {}\r\nConnection: {}\r\nX-Content-Type-Options: nosniff\r\n",
       response.status,
@@ -66,7 +67,9 @@ std::string serialize_header(const HttpResponse& response, bool keeps_alive) {
   }
   if (response.status == 204 || response.status == 304) return text + "\r\n";
   text += fmt::format("Content-Type: {}\r\n", response.content_type);
-  if (response.chunk_source) return text + "Transfer-Encoding: chunked\r\n\r\n";
+  if (response.chunk_source)
+    return text +
+           (allows_chunks ? "Transfer-Encoding: chunked\r\n\r\n" : "\r\n");
   return text + fmt::format("Content-Length: {}\r\n\r\n", response.body.size());
 }
 
@@ -282,9 +285,13 @@ class Connection : public std::enable_shared_from_this<Connection> {
         parser_->get()[http::field::user_agent].starts_with("Telegraf/")) {
       response.status = 500;
     }
-    is_keep_alive_ =
-        !usage_.is_over_limit && parser_->is_done() && parser_->keep_alive();
-    std::string header = serialize_header(response, is_keep_alive_);
+    // Otherwise the end of the connection ends a streamed body; RFC 9112, 6.1.
+    allows_chunks_ = parser_->get().version() >= 11;
+    is_keep_alive_ = (allows_chunks_ || !response.chunk_source) &&
+                     !usage_.is_over_limit && parser_->is_done() &&
+                     parser_->keep_alive();
+    std::string header =
+        serialize_header(response, is_keep_alive_, allows_chunks_);
     const bool omits_body = parser_->get().method() == http::verb::head;
     parser_.reset();
     if (omits_body || !response.chunk_source) {
@@ -309,16 +316,18 @@ class Connection : public std::enable_shared_from_this<Connection> {
           // body.
           std::string line = create_error_response(chunk.status()).body;
           self->is_keep_alive_ = false;
-          self->write_text(fmt::format("{:x}\r\n{}\r\n", line.size(), line), {},
-                           &Connection::finish_response);
+          self->write_chunk({}, std::move(line), /*is_last=*/true);
         });
   }
 
-  void write_chunk(std::string prefix, std::string chunk) {
-    const Step next = chunk.empty() ? &Connection::finish_response
-                                    : &Connection::request_chunk;
-    prefix += fmt::format("{:x}\r\n", chunk.size());
-    chunk += "\r\n";
+  void write_chunk(std::string prefix, std::string chunk,
+                   bool is_last = false) {
+    const Step next = is_last || chunk.empty() ? &Connection::finish_response
+                                               : &Connection::request_chunk;
+    if (allows_chunks_) {
+      prefix += fmt::format("{:x}\r\n", chunk.size());
+      chunk += "\r\n";
+    }
     write_text(std::move(prefix), std::move(chunk), next);
   }
 
@@ -368,6 +377,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   Quota::Reservation reservation_;
 
   bool is_keep_alive_ = false;
+  bool allows_chunks_ = false;
   ChunkSource chunk_source_;
   std::array<std::string, 2> output_;
 };

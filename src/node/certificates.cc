@@ -136,6 +136,34 @@ absl::StatusOr<CertifiedKey> create_certified_key(const std::string& name,
   return CertifiedKey{std::move(certificate_text), get_contents(key_text)};
 }
 
+// A node is both a server and a client of its peers, and OpenSSL applies each
+// purpose to the whole chain.
+absl::Status verify_node_certificate(X509* certificate, X509* authority) {
+  for (const auto& [purpose, role] :
+       {std::pair{X509_PURPOSE_SSL_SERVER, "server"},
+        {X509_PURPOSE_SSL_CLIENT, "client"}}) {
+    const Store store(X509_STORE_new());
+    const StoreContext context(X509_STORE_CTX_new());
+    if (!X509_STORE_add_cert(store.get(), authority) ||
+        !X509_STORE_CTX_init(context.get(), store.get(), certificate,
+                             nullptr) ||
+        !X509_STORE_CTX_set_purpose(context.get(), purpose)) {
+      return get_openssl_error("verify a certificate");
+    }
+    // The authority may be an intermediate one.
+    X509_STORE_CTX_set_flags(context.get(), X509_V_FLAG_PARTIAL_CHAIN);
+    if (X509_verify_cert(context.get()) == 1) continue;
+    return absl::InvalidArgumentError(
+        fmt::format("the authority in ca.pem cannot certify a node as a TLS "
+                    "{}: {}; it must be a CA that allows serverAuth and "
+                    "clientAuth for the nodes' hosts",
+                    role,
+                    X509_verify_cert_error_string(
+                        X509_STORE_CTX_get_error(context.get()))));
+  }
+  return absl::OkStatus();
+}
+
 }  // namespace
 
 absl::StatusOr<CertifiedKey> create_authority() {
@@ -171,13 +199,18 @@ absl::StatusOr<CertifiedKey> issue_certificate(
   for (const std::string& host : hosts) {
     names.push_back((is_ip_address(host) ? "IP:" : "DNS:") + host);
   }
-  return create_certified_key(
-      name,
-      {{NID_basic_constraints, "critical,CA:FALSE"},
-       {NID_key_usage, "critical,digitalSignature"},
-       {NID_ext_key_usage, "serverAuth,clientAuth"},
-       {NID_subject_alt_name, fmt::format("{}", fmt::join(names, ","))}},
-      issuer.get(), issuer_key.get());
+  TWINWARP_ASSIGN_OR_RETURN(
+      CertifiedKey key,
+      create_certified_key(
+          name,
+          {{NID_basic_constraints, "critical,CA:FALSE"},
+           {NID_key_usage, "critical,digitalSignature"},
+           {NID_ext_key_usage, "serverAuth,clientAuth"},
+           {NID_subject_alt_name, fmt::format("{}", fmt::join(names, ","))}},
+          issuer.get(), issuer_key.get()));
+  TWINWARP_RETURN_IF_ERROR(verify_node_certificate(
+      parse_certificate(key.certificate).get(), issuer.get()));
+  return key;
 }
 
 bool is_certificate_valid_for(const std::string& certificate,
@@ -185,16 +218,8 @@ bool is_certificate_valid_for(const std::string& certificate,
                               const std::string& host) {
   const Certificate parsed = parse_certificate(certificate);
   const Certificate authority = parse_certificate(authority_certificate);
-  const Store store(X509_STORE_new());
-  const StoreContext context(X509_STORE_CTX_new());
-  if (!parsed || !authority ||
-      !X509_STORE_add_cert(store.get(), authority.get()) ||
-      !X509_STORE_CTX_init(context.get(), store.get(), parsed.get(), nullptr)) {
-    return false;
-  }
-  // The authority may be an intermediate one.
-  X509_STORE_CTX_set_flags(context.get(), X509_V_FLAG_PARTIAL_CHAIN);
-  return X509_verify_cert(context.get()) == 1 &&
+  return parsed && authority &&
+         verify_node_certificate(parsed.get(), authority.get()).ok() &&
          (is_ip_address(host) ? X509_check_ip_asc(parsed.get(), host.c_str(), 0)
                               : X509_check_host(parsed.get(), host.c_str(), 0,
                                                 0, nullptr)) == 1;

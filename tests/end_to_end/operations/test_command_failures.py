@@ -127,6 +127,15 @@ def test_output_file_changes_no_other_file(tmp_path, name):
     assert len(list(tmp_path.iterdir())) == 3
 
 
+@pytest.mark.parametrize("mode", [0o600, 0o664])
+def test_replaced_output_file_keeps_its_mode(tmp_path, mode):
+    path = tmp_path / "plant.json"
+    path.touch()
+    path.chmod(mode)
+    run_twinwarp("generate", "--objects=400", "--output", path)
+    assert path.stat().st_mode & 0o777 == mode
+
+
 def test_failed_output_leaves_only_the_former_file(tmp_path):
     path = tmp_path / ("x" * 255)
     command = [BINARY, "generate", "--objects=400", "--output", path]
@@ -194,6 +203,25 @@ def test_supplied_authority_issues_certificates(tmp_path, options, algorithm):
     assert create_credentials(tmp_path).returncode == 0
     run_openssl(tmp_path, "verify -CAfile ca.pem node-0.pem")
     assert algorithm in run_openssl(tmp_path, "x509 -in node-0.pem -noout -text")
+
+
+@pytest.mark.parametrize(
+    "extension",
+    [
+        "extendedKeyUsage=serverAuth",
+        "extendedKeyUsage=clientAuth",
+        "keyUsage=digitalSignature",
+    ],
+)
+def test_authority_that_cannot_certify_a_node_is_refused(tmp_path, extension):
+    run_openssl(
+        tmp_path,
+        "req -x509 -newkey ed25519 -nodes -keyout ca.key -out ca.pem -subj /CN=a "
+        f"-addext {extension}",
+    )
+    result = create_credentials(tmp_path)
+    assert result.returncode == 1 and "cannot certify a node" in result.stderr
+    assert not (tmp_path / "node-0.pem").exists()
 
 
 def test_fault_field_needs_a_loopback_url(tmp_path):
