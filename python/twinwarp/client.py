@@ -3,6 +3,7 @@
 import json
 import time
 import uuid
+import warnings
 from datetime import datetime
 from typing import Any, Iterator, Mapping, Optional, Sequence, Union
 from urllib.parse import quote, urlencode
@@ -210,11 +211,21 @@ class Client:
         return self._request_json("DELETE", _build_target("scenarios", scenario_id))
 
     def wait_for_scenario(self, scenario_id: str) -> dict[str, Any]:
-        """Returns the result; raises TwinwarpError if there will be none."""
+        """Returns the result; raises TwinwarpError if there will be none.
+
+        Warns if the effect of the changes has not settled.
+        """
         while True:
             scenario = self.get_scenario(scenario_id)
-            if scenario["status"] == "done" and scenario["result"] is not None:
-                return scenario["result"]
+            result = scenario["result"]
+            if scenario["status"] == "done" and result is not None:
+                if result.get("is_settled") is False:
+                    warnings.warn(
+                        f"the effect of scenario={scenario_id} has not settled: "
+                        f"pending_job_difference={result['pending_job_difference']}",
+                        stacklevel=2,
+                    )
+                return result
             if scenario["status"] not in ("queued", "running"):
                 raise TwinwarpError(
                     f"scenario={scenario_id} has status={scenario['status']}: "

@@ -336,8 +336,8 @@ void add_request_options(CLI::App& group, WhatIfOptions& options) {
       "Report on the next, the current or a named shift");
   add_field_option<std::string>(
       group, options, "extension",
-      "How long to simulate beyond that; default with a baseline: one lead "
-      "time past a temporary change");
+      "How long to simulate beyond that; default for a comparison or a late "
+      "stop: until the effect has settled");
   group
       .add_option_function<std::string>(
           "--alternative",

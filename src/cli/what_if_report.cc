@@ -146,6 +146,15 @@ std::string format_table(const TextTable& rows) {
   return text;
 }
 
+bool has_settling(const json& result) {
+  return result.value("is_settled", json()).is_boolean() &&
+         result["plant"]["job_count"].contains("baseline");
+}
+
+bool is_unsettled(const json& result) {
+  return has_settling(result) && !result["is_settled"].get<bool>();
+}
+
 // `area` is a name, or null for the plant.
 const json& select_scope(const json& totals, const json& area) {
   return area.is_null() ? totals["plant"]
@@ -154,6 +163,19 @@ const json& select_scope(const json& totals, const json& area) {
 
 std::string format_scope_name(const json& area) {
   return area.is_null() ? "plant" : format_text(area);
+}
+
+// Returns the label and the field of each period that the extension has.
+std::vector<std::pair<std::string, std::string>> list_extension_periods(
+    const json& result) {
+  if (!result.contains("extension")) return {};
+  if (result["extension"]["overall"].is_null()) return {{"  beyond", "beyond"}};
+  return {{"  beyond", "beyond"},
+          {is_unsettled(result) ? "  so far" : "  overall", "overall"}};
+}
+
+std::string format_pending_jobs(const json& result) {
+  return format_number(result["pending_job_difference"], 1);
 }
 
 std::string format_kpi_table(const json& result, const json& area) {
@@ -171,9 +193,9 @@ std::string format_kpi_table(const json& result, const json& area) {
   };
   for (const std::string_view name : kMetricNames) {
     add_row(name, scope[std::string(name)]);
-    if (name != "job_count" || !result.contains("extension")) continue;
-    for (const std::string period : {"beyond", "overall"})
-      add_row("  " + period,
+    if (name != "job_count") continue;
+    for (const auto& [label, period] : list_extension_periods(result))
+      add_row(label,
               select_scope(result["extension"][period], area)["job_count"]);
   }
   return format_table(rows) +
@@ -193,12 +215,16 @@ std::string format_comparison(const json& result, const json& area,
   const bool has_extension = result.contains("extension");
   add_row(format_scope_name(area),
           [](const json& entry) { return format_text(entry["name"]); });
-  add_row(
-      fmt::format("rank by {}{}", has_extension ? "overall " : "", rank_kpi),
-      [](const json& entry) { return entry["rank"].dump(); });
-  add_row("  against the best", [](const json& entry) {
-    return format_estimate(entry["difference_from_best"]);
-  });
+  if (!result["alternatives"][0]["rank"].is_null()) {
+    add_row(is_unsettled(result)
+                ? fmt::format("order by {} so far", rank_kpi)
+                : fmt::format("rank by {}{}", has_extension ? "overall " : "",
+                              rank_kpi),
+            [](const json& entry) { return entry["rank"].dump(); });
+    add_row("  against the best", [](const json& entry) {
+      return format_estimate(entry["difference_from_best"]);
+    });
+  }
   add_row("jobs P10 / P50 / P90", [&](const json& entry) {
     return format_percentiles(select_scope(entry, area)["job_count"]);
   });
@@ -207,11 +233,16 @@ std::string format_comparison(const json& result, const json& area,
         select_scope(totals, area)["job_count"]["difference"]);
   };
   add_row("jobs against baseline", format_cost);
-  for (const std::string period : {"beyond", "overall"}) {
-    if (has_extension)
-      add_row("  " + period, [&](const json& entry) {
-        return format_cost(entry["extension"][period]);
-      });
+  for (const auto& period : list_extension_periods(result)) {
+    add_row(period.first, [&](const json& entry) {
+      return format_cost(entry["extension"][period.second]);
+    });
+  }
+  if (has_settling(result)) {
+    add_row("  still in the plant", format_pending_jobs);
+    add_row("settled", [](const json& entry) {
+      return is_unsettled(entry) ? "no" : "yes";
+    });
   }
   if (result.contains("target"))
     add_row("target met", [](const json& entry) {
@@ -240,6 +271,11 @@ std::string format_comparison(const json& result, const json& area,
 
 std::string format_findings(const json& result) {
   std::string text;
+  if (has_settling(result)) {
+    text += fmt::format(
+        "the effect has {}settled; jobs of difference still in the plant: {}\n",
+        is_unsettled(result) ? "not " : "", format_pending_jobs(result));
+  }
   if (result.contains("target")) {
     text += "target met with probability " +
             format_pair(result["target"], format_probability);

@@ -444,6 +444,14 @@ std::size_t TiledEngine::count_state_bytes() const {
   return sum_state_sizes(implementation_->objects_);
 }
 
+ObjectIndex TiledEngine::find_largest_object() const {
+  const auto& objects = implementation_->objects_;
+  return std::ranges::max_element(
+             objects, {},
+             [](const auto& object) { return object.state.get_size(); }) -
+         objects.begin();
+}
+
 const Tiling& TiledEngine::get_tiling() const { return get_run_tiling(run_); }
 
 }  // namespace twinwarp

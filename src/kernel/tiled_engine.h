@@ -76,6 +76,8 @@ class TiledEngine {
   std::uint64_t get_executed_count() const;
   // May be called at any time. Takes time linear in the number of objects.
   std::size_t count_state_bytes() const;
+  // Likewise. Returns 0 without objects.
+  ObjectIndex find_largest_object() const;
   Time get_time() const { return time_; }
   const Tiling& get_tiling() const;
 

@@ -373,6 +373,15 @@ std::size_t TimeWarpEngine::count_state_bytes() const {
   return sum_state_sizes(implementation_->objects_);
 }
 
+ObjectIndex TimeWarpEngine::find_largest_object() const {
+  const auto& objects = implementation_->objects_;
+  if (objects.empty()) return 0;
+  return std::ranges::max_element(
+             objects, {},
+             [](const auto& object) { return object.state.get_size(); })
+      ->object;
+}
+
 TimeWarpStatistics TimeWarpEngine::get_statistics() const {
   TimeWarpStatistics statistics = implementation_->statistics_;
   statistics.memory_bytes = implementation_->get_memory_bytes();

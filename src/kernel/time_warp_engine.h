@@ -165,6 +165,8 @@ class TimeWarpEngine {
 
   // Of the current states. Takes time linear in the number of objects.
   std::size_t count_state_bytes() const;
+  // Likewise. Returns 0 without objects.
+  ObjectIndex find_largest_object() const;
 
   // Takes constant time.
   TimeWarpStatistics get_statistics() const;

@@ -28,16 +28,6 @@ Duration get_window_length(const pb::ScenarioRequest& request) {
   return window.end - window.begin;
 }
 
-void set_default_sample_interval(const plant::PlantDefinition& definition,
-                                 pb::ScenarioRequest& request) {
-  if (request.has_sample_interval()) return;
-  const std::int64_t sample_count =
-      std::min(kDefaultSampleCount, get_max_sample_count(definition));
-  request.set_sample_interval(
-      divide_rounding_up(get_window_length(request), sample_count * kMinute) *
-      kMinute);
-}
-
 pb::ScenarioRequest select_alternative(pb::ScenarioRequest request, int index) {
   if (request.alternatives().empty()) return request;
   auto changes = nlohmann::json::parse(
@@ -61,7 +51,7 @@ absl::Status validate_size(const pb::ScenarioRequest& request) {
         "extension={} must end within {} of at",
         format_duration(request.extension()), format_duration(kMaxHorizon)));
   }
-  const Duration duration = request.horizon() + request.extension();
+  const Duration duration = request.horizon();
   if (duration * count_runs(request) > kMaxSimulatedDuration) {
     return absl::InvalidArgumentError(
         fmt::format("horizon={} times {} runs (of replications, baselines and "
@@ -199,25 +189,14 @@ void set_selected_objects(const plant::PlantDefinition& definition,
   request.mutable_selected_objects()->Assign(objects.begin(), objects.end());
 }
 
-void extend_horizon(const plant::PlantDefinition& definition,
-                    const plant::Schedule& schedule,
-                    pb::ScenarioRequest& request) {
-  const Duration horizon = request.horizon();
-  request.set_horizon(horizon + request.extension());
-  set_default_sample_interval(definition, request);
-  // Without a baseline, a change has no cost to report.
-  if (request.has_extension() || !request.includes_baseline()) return;
-  // Whole intervals let similar requests share the results of baselines.
-  const Duration interval = request.sample_interval();
-  const Duration extension = std::min(
-      {divide_rounding_up(estimate_extension(definition, schedule, request),
-                          interval) *
-           interval,
-       horizon, kMaxHorizon - horizon,
-       kMaxSimulatedDuration / count_runs(request) - horizon});
-  if (extension == 0) return;
-  request.set_extension(extension);
-  request.set_horizon(horizon + extension);
+void set_default_sample_interval(const plant::PlantDefinition& definition,
+                                 pb::ScenarioRequest& request) {
+  if (request.has_sample_interval()) return;
+  const std::int64_t sample_count =
+      std::min(kDefaultSampleCount, get_max_sample_count(definition));
+  request.set_sample_interval(
+      divide_rounding_up(get_window_length(request), sample_count * kMinute) *
+      kMinute);
 }
 
 void apply_request_defaults(const plant::PlantDefinition& definition,
@@ -263,6 +242,16 @@ bool has_changes(const pb::ScenarioRequest& request) {
          !request.alternatives().empty();
 }
 
+bool changes_behavior(const pb::ScenarioRequest& request) {
+  for (const pb::ScenarioRequest& alternative : list_alternatives(request)) {
+    if (alternative.changes().empty()) continue;
+    for (const auto& change : nlohmann::json::parse(alternative.changes())) {
+      if (!change.contains("watch")) return true;
+    }
+  }
+  return !request.plant_delta().empty();
+}
+
 std::optional<pb::ScenarioRequest> move_fork_time(pb::ScenarioRequest request,
                                                   Time fork_time) {
   const Duration age = request.fork_time() - fork_time;
@@ -271,6 +260,10 @@ std::optional<pb::ScenarioRequest> move_fork_time(pb::ScenarioRequest request,
   const Duration delay =
       divide_rounding_up(std::max<Duration>(age, 0), kMillisecond) *
       kMillisecond;
+  if (request.has_settling()) {
+    request.mutable_settling()->set_change_duration(
+        request.settling().change_duration() + delay);
+  }
   std::vector<std::string*> change_lists = {request.mutable_changes()};
   for (pb::ScenarioAlternative& alternative : *request.mutable_alternatives())
     change_lists.push_back(alternative.mutable_changes());
@@ -287,7 +280,7 @@ std::optional<pb::ScenarioRequest> move_fork_time(pb::ScenarioRequest request,
 
 bool is_recordable(const plant::PlantDefinition& definition, Duration horizon,
                    Duration sample_interval) {
-  // The default extension at most doubles the horizon.
+  // Allows an extension as long as the most finely sampled window.
   return horizon / sample_interval <= 2 * get_max_sample_count(definition);
 }
 

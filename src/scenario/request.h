@@ -19,7 +19,7 @@ namespace twinwarp {
 inline constexpr Duration kMaxHorizon = plant::kWeek;
 inline constexpr std::uint32_t kMaxReplicationCount = 200;
 inline constexpr std::size_t kMaxAlternativeCount = 16;
-// The horizon times the number of runs.
+// The horizon without the extension, times the number of runs.
 inline constexpr Duration kMaxSimulatedDuration = 3200 * kHour;
 inline constexpr std::int64_t kMaxSampleCount = 500;
 // Samples times areas, counting the whole plant as an area.
@@ -43,11 +43,9 @@ absl::Status validate_request(const plant::PlantDefinition& definition,
 void set_selected_objects(const plant::PlantDefinition& definition,
                           pb::ScenarioRequest& request);
 
-// Adds the extension to the horizon of a valid request, after setting its
-// default. Takes as long as validate_request.
-void extend_horizon(const plant::PlantDefinition& definition,
-                    const plant::Schedule& schedule,
-                    pb::ScenarioRequest& request);
+// Does nothing if `request` has a sample interval.
+void set_default_sample_interval(const plant::PlantDefinition& definition,
+                                 pb::ScenarioRequest& request);
 
 // Sets the optional fields that are absent, except the fork time.
 void apply_request_defaults(const plant::PlantDefinition& definition,
@@ -72,6 +70,8 @@ std::string format_scenario_id(
     std::optional<std::uint32_t> attempt = std::nullopt);
 
 bool has_changes(const pb::ScenarioRequest& request);
+// Whether `request` edits the plant, or has a change other than "watch".
+bool changes_behavior(const pb::ScenarioRequest& request);
 
 // Returns `request` with another fork time, and with "after" extended so that
 // no change takes effect earlier. Returns nothing if the result would be

@@ -138,7 +138,8 @@ void ScenarioService::tick() { implementation_->tick(); }
 void ScenarioService::submit_scenario(pb::ScenarioRequest request,
                                       Callback<pb::ScenarioRecord> done,
                                       std::string_view request_id,
-                                      RequestCheck check_awaited) {
+                                      RequestCheck check_awaited,
+                                      std::uint64_t attempt) {
   ScenarioContext& context = implementation_->context;
   request.set_submit_time(
       context.twin.get_cluster_time().value_or(context.clock.get_wall_time()));
@@ -155,7 +156,7 @@ void ScenarioService::submit_scenario(pb::ScenarioRequest request,
                          request);
   request.set_selected_object_count(request.selected_objects_size());
   const Callback<pb::ScenarioRequest> submit_request =
-      [this, &context, done = std::move(done),
+      [this, &context, attempt, done = std::move(done),
        check_awaited = std::move(check_awaited),
        deadline = context.get_monotonic_time() + kRequestTimeout](
           absl::StatusOr<pb::ScenarioRequest> final_request) {
@@ -163,8 +164,15 @@ void ScenarioService::submit_scenario(pb::ScenarioRequest request,
         final_request->clear_selected_objects();
         pb::ScenarioCommand command;
         *command.mutable_submit() = *std::move(final_request);
+        command.set_attempt(attempt);
         implementation_->send_command(
-            command, check_awaited, done,
+            command, check_awaited,
+            [done](absl::StatusOr<pb::ScenarioRecord> record) {
+              // Only a new attempt can succeed.
+              if (absl::IsAborted(record.status()))
+                return done(absl::UnavailableError(record.status().message()));
+              done(std::move(record));
+            },
             std::max(deadline - context.get_monotonic_time(), kMillisecond));
       };
   // A separate call, so that a repeated submission has the same fork time.
@@ -173,13 +181,30 @@ void ScenarioService::submit_scenario(pb::ScenarioRequest request,
   submit_request(std::move(request));
 }
 
-void ScenarioService::find_submission(std::string_view request_id,
-                                      Callback<pb::ScenarioRecord> done) {
+void ScenarioService::reserve_submission(
+    std::string_view request_id,
+    std::function<void(const absl::StatusOr<pb::ScenarioRecord>&,
+                       std::uint64_t attempt)>
+        done) {
   if (request_id.empty())
-    return done(absl::NotFoundError("request_id is empty"));
+    return done(absl::NotFoundError("request_id is empty"), 0);
   pb::ScenarioCommand command;
-  command.set_find_number(hash_bytes(request_id, 0));
-  implementation_->call_scheduler(command, std::move(done));
+  command.set_reserve_number(hash_bytes(request_id, 0));
+  command.set_attempt(implementation_->context.generate_id());
+  implementation_->call_scheduler(
+      command, Callback<pb::ScenarioRecord>(
+                   [attempt = command.attempt(), done = std::move(done)](
+                       const auto& record) { done(record, attempt); }));
+}
+
+void ScenarioService::release_submission(std::string_view request_id,
+                                         std::uint64_t attempt) {
+  if (request_id.empty()) return;
+  pb::ScenarioCommand command;
+  command.set_release_number(hash_bytes(request_id, 0));
+  command.set_attempt(attempt);
+  implementation_->call_scheduler(
+      command, Callback<pb::ScenarioRecord>([](const auto& /*record*/) {}));
 }
 
 void ScenarioService::read_scenario(const std::string& id,

@@ -54,15 +54,22 @@ class ScenarioService {
   // Returns the record once it is durable, or fails with kResourceExhausted.
   // Requires: `request` passed validate_request, and its fork time is set and
   // committed. If a stored scenario has the same `request_id`, which may be
-  // empty for none, its record is returned instead.
+  // empty for none, its record is returned instead. An `attempt` other than 0
+  // must still have its reservation.
   void submit_scenario(pb::ScenarioRequest request,
                        Callback<pb::ScenarioRecord> done,
                        std::string_view request_id = "",
-                       RequestCheck check_awaited = absl::OkStatus);
-  // Returns the record of an accepted submission once it is durable, or fails
-  // with kNotFound.
-  void find_submission(std::string_view request_id,
-                       Callback<pb::ScenarioRecord> done);
+                       RequestCheck check_awaited = absl::OkStatus,
+                       std::uint64_t attempt = 0);
+  // Passes on the record of an accepted submission once it is durable. After
+  // kNotFound, the attempt has reserved `request_id`, unless that is empty.
+  void reserve_submission(
+      std::string_view request_id,
+      std::function<void(const absl::StatusOr<pb::ScenarioRecord>&,
+                         std::uint64_t attempt)>
+          done);
+  // Lets the next attempt with `request_id` proceed.
+  void release_submission(std::string_view request_id, std::uint64_t attempt);
   // These two fail with kNotFound for an unknown id.
   void read_scenario(const std::string& id, pb::ScenarioRead::Detail detail,
                      Callback<pb::ScenarioRecord> done);

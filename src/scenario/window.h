@@ -12,19 +12,20 @@ namespace twinwarp {
 // The window may begin before the fork time.
 plant::Interval get_window(const pb::ScenarioRequest& request);
 
-// Returns the time from the window's end until one lead time after the last
-// temporary change of a valid `request`, or 0.
-Duration estimate_extension(const plant::PlantDefinition& definition,
-                            const plant::Schedule& schedule,
-                            const pb::ScenarioRequest& request);
-
 // The functions below require the sample interval.
 
 // Returns the boundaries of the intervals of the time series, which cover the
 // window after the fork time.
 std::vector<Time> list_series_times(const pb::ScenarioRequest& request);
 
-// Returns those after the fork time, and the end of the horizon.
+// Returns the last sample time that is not after the changes. If the *check
+// period*, which is the last three quarters of the time since the changes, has
+// two sample intervals, its start and middle follow. Empty without a
+// pb::SettlingPlan, and if the changes outlast the horizon.
+std::vector<Time> list_check_times(const pb::ScenarioRequest& request);
+
+// Returns the times of both lists that are after the fork time, and the end of
+// the horizon.
 std::vector<Time> list_sample_times(const pb::ScenarioRequest& request);
 
 // Whether a baseline with the same horizon has every sample time.

@@ -1,5 +1,4 @@
 #include <fmt/format.h>
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "placement/placement.h"
@@ -121,6 +120,52 @@ TEST_F(ScenarioFaultTest, CancellingAfterAFailoverKeepsTheReportedResult) {
   EXPECT_GE(count_replications(record), reported_count);
 }
 
+TEST_F(ScenarioFaultTest, CancellingRepeatsReportedRunsThatNoNodeHasCached) {
+  pb::ScenarioRequest request = create_paired_request(200);
+  request.set_sample_interval(request.horizon() / 500);
+  const std::string id = submit_scenario(request);
+  const int reported_count = count_replications(wait_for_record(
+      id, [](const auto& record) { return count_replications(record) >= 20; }));
+
+  for (NodeIndex node = 0; node < cluster_.get_node_count(); ++node)
+    cluster_.get_machine(node).begin_outage(Machine::StopMode::kPowerLoss);
+  for (NodeIndex node = 0; node < cluster_.get_node_count(); ++node)
+    cluster_.get_machine(node).end_outage();
+  const pb::ScenarioRecord record = cancel_through_node(0, id);
+
+  EXPECT_EQ(record.state(), pb::ScenarioRecord::CANCELLED);
+  EXPECT_GE(count_replications(record), reported_count);
+}
+
+TEST_F(ScenarioFaultTest, RepetitionsHaveTheSameResultAfterAFailover) {
+  pb::ScenarioRequest request = create_paired_request(8);
+  request.set_sample_interval(10 * kSecond);
+  pb::SettlingPlan& plan = *request.mutable_settling();
+  plan.set_change_duration(kSecond);
+  plan.set_lead_time(3 * kMinute);
+  plan.set_min_lead_time(3 * kMinute);
+  plan.add_has_only_stops(true);
+  plan.set_is_extensible(true);
+  const pb::ScenarioRecord expected = run_scenario(request);
+  ASSERT_GE(expected.request().settling().repetition_count(), 2);
+  const auto start_repetition = [&] {
+    std::string id = submit_scenario(request);
+    wait_for_record(id,
+                    [](const auto& record) { return record.progress() > 0.6; });
+    return id;
+  };
+  set_task_intervals(100 * kMillisecond);
+
+  const pb::ScenarioRecord cancelled =
+      cancel_through_node(0, start_repetition());
+  EXPECT_EQ(cancelled.state(), pb::ScenarioRecord::CANCELLED);
+  EXPECT_EQ(count_replications(cancelled), 8);
+
+  const std::string id = start_repetition();
+  kill_scheduler();
+  EXPECT_TRUE(wait_until_done(id).result() == expected.result());
+}
+
 TEST_F(ScenarioFaultTest, ScenarioWithSavedReplicationsFinishesAfterAnUpgrade) {
   constexpr int kReplicationCount = 60;
   const pb::ScenarioRequest request = create_paired_request(kReplicationCount);
@@ -174,8 +219,7 @@ TEST_F(ScenarioFaultTest, SchedulersThatAreOnlyCutOffFailNoScenario) {
   EXPECT_EQ(wait_until_finished(id).state(), pb::ScenarioRecord::DONE);
 }
 
-// Known issue: An accepted what-if can fail, or wait for other planners.
-TEST_F(ScenarioFaultTest, RunThatKeepsLosingANodeFailsItsScenario) {
+TEST_F(ScenarioFaultTest, RunThatKeepsLosingANodeBacksOffAndFinishes) {
   set_task_intervals(10 * kSecond);
   pb::ScenarioRequest request = create_request();
   request.set_horizon(kHour);
@@ -195,9 +239,10 @@ TEST_F(ScenarioFaultTest, RunThatKeepsLosingANodeFailsItsScenario) {
   set_task_intervals(0);
 
   const pb::ScenarioRecord record = wait_until_finished(id);
-  EXPECT_EQ(record.error(), "a run lost a node 32 times");
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(record.state(), pb::ScenarioRecord::DONE),
-                          "DONE");
+  EXPECT_EQ(record.error(), "");
+  EXPECT_EQ(record.state(), pb::ScenarioRecord::DONE);
+  EXPECT_GE(record.execution().failed_attempt_count(), 8);
+  EXPECT_LT(record.execution().failed_attempt_count(), 32);
 }
 
 TEST_F(ScenarioFaultTest, RunRestartsPromptlyAfterAnyWorkerLosesItsLease) {

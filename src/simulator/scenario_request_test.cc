@@ -45,6 +45,30 @@ TEST_F(ScenarioRequestTest, ARepeatedRequestIdReturnsTheSameScenario) {
   EXPECT_EQ(count_scenarios(), 2);
 }
 
+TEST_F(ScenarioRequestTest, AnAttemptThatLostItsReservationIsNotAccepted) {
+  ScenarioService& scenarios = cluster_.get_machine(0).get_scenarios();
+  std::vector<std::uint64_t> attempts;
+  const auto reserve_request_id = [&](Duration wait_duration) {
+    scenarios.reserve_submission(
+        "first", [&](const auto& record, std::uint64_t attempt) {
+          if (absl::IsNotFound(record.status())) attempts.push_back(attempt);
+        });
+    environment_.run_for(wait_duration);
+  };
+  reserve_request_id(2 * kSecond);
+  reserve_request_id(kSecond / 2);
+  ASSERT_EQ(attempts.size(), 1);
+  environment_.run_for(3 * kSecond);
+  ASSERT_EQ(attempts.size(), 2);
+
+  for (const std::uint64_t attempt : attempts) {
+    scenarios.submit_scenario(
+        create_request(), [](const auto&) {}, "first", absl::OkStatus, attempt);
+    environment_.run_for(kSecond);
+    EXPECT_EQ(count_scenarios(), attempt == attempts.back() ? 1 : 0);
+  }
+}
+
 // Nodes cache the results of runs by id, so one id must denote one request.
 TEST_F(ScenarioRequestTest, AttemptsAtOneCommitPointResolveToOneRequest) {
   std::vector<pb::ScenarioRequest> accepted_requests;

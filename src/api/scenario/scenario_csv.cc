@@ -7,6 +7,7 @@
 #include "absl/strings/str_replace.h"
 #include "api/scenario/scenario_text.h"
 #include "scenario/request.h"
+#include "scenario/statistics/settling.h"
 #include "scenario/store/result_reader.h"
 
 namespace twinwarp {
@@ -136,8 +137,9 @@ std::string format_scenario_csv(const plant::PlantDefinition& plant,
     append_period(totals.totals(), scope, "total", window.begin, window.end);
     if (const Time end = window.end + request.extension(); end > window.end) {
       append_period(totals.beyond_totals(), scope, "beyond", window.end, end);
-      append_period(totals.overall_totals(), scope, "overall", window.begin,
-                    end);
+      if (is_conclusive(request, result))
+        append_period(totals.overall_totals(), scope, "overall", window.begin,
+                      end);
     }
     if (is_comparison) return;
     const pb::KpiTable& series =

@@ -11,6 +11,7 @@
 #include "model/revision/plant_edit.h"
 #include "plant/definition/event_rate.h"
 #include "plant/definition/names.h"
+#include "scenario/extension.h"
 #include "scenario/request.h"
 
 namespace twinwarp {
@@ -93,7 +94,7 @@ json describe_request(const pb::ScenarioRequest& request) {
   } else {
     description["horizon"] = format_duration(window.end - window.begin);
   }
-  if (request.has_extension())
+  if (request.has_extension() && !request.settling().is_extensible())
     description["extension"] = format_duration(request.extension());
   for (const pb::ScenarioAlternative& alternative : request.alternatives()) {
     description["alternatives"].push_back(

@@ -12,6 +12,12 @@
 // The JSON form of scenarios, as docs/what-if.md describes it. Thread-safe.
 namespace twinwarp {
 
+// See ScenarioService::submit_scenario.
+struct SubmissionId {
+  std::string request_id;
+  std::uint64_t attempt = 0;
+};
+
 struct ScenarioBody {
   // With null as its plant file.
   std::string request;
@@ -25,8 +31,7 @@ struct ScenarioBody {
   std::string plant_scenario;
   // Whether it has "window" or "shift", or may get the default extension.
   bool needs_schedule = false;
-  // From the query; see ScenarioService::submit_scenario.
-  std::string request_id;
+  SubmissionId submission;
 };
 
 // Fails with kResourceExhausted if the request is too large.

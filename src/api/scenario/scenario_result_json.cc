@@ -13,6 +13,7 @@
 #include "scenario/request.h"
 #include "scenario/run/run_result.h"
 #include "scenario/statistics/ranking.h"
+#include "scenario/statistics/settling.h"
 #include "scenario/statistics/statistics.h"
 #include "scenario/store/result_reader.h"
 
@@ -94,6 +95,7 @@ class ResultDescriber {
         record_(record),
         request_(record.request()),
         result_(decode_result(record)),
+        is_conclusive_(is_conclusive(request_, result_)),
         window_(get_window(request_)),
         series_times_(list_series_times(request_)) {}
 
@@ -116,6 +118,8 @@ class ResultDescriber {
           get_part_totals(run).estimated_object_count;
     }
     add_target_and_extension(result_, area, description);
+    if (result_.settling().has_is_settled())
+      description["is_settled"] = are_alternatives_settled(result_);
     if (!request_.alternatives().empty())
       description["alternatives"] = describe_alternatives(area);
     return description;
@@ -149,25 +153,40 @@ class ResultDescriber {
                                 json& description) const {
     if (request_.has_target())
       description["target"] = describe_with_baseline(result, describe_target);
+    if (result.has_settling()) {
+      const pb::ScenarioResult::Settling& settling = result.settling();
+      const bool is_known = settling.has_is_settled();
+      description["is_settled"] =
+          is_known ? json(settling.is_settled()) : json();
+      description["pending_job_difference"] =
+          is_known ? json(settling.pending_job_difference()) : json();
+    }
     if (request_.extension() == 0) return;
     description["extension"] = {
         {"to", format_time(window_.end + request_.extension())},
         {"beyond", describe_totals(result.beyond_totals(), area)},
-        {"overall", describe_totals(result.overall_totals(), area)}};
+        {"overall", is_conclusive_
+                        ? describe_totals(result.overall_totals(), area)
+                        : json()}};
   }
 
   json describe_alternatives(std::optional<plant::AreaIndex> area) const {
     json descriptions;
-    for (const RankedAlternative& entry :
-         rank_alternatives(request_, result_)) {
+    std::vector<RankedAlternative> entries =
+        rank_alternatives(request_, result_);
+    if (!is_conclusive_)
+      std::ranges::sort(entries, {}, &RankedAlternative::index);
+    for (const RankedAlternative& entry : entries) {
       json& description = descriptions.emplace_back(
           describe_totals(entry.result->totals(), area));
       description.update(
           {{"index", entry.index},
-           {"rank", entry.rank},
+           {"rank", is_conclusive_ ? json(entry.rank) : json()},
            {"name", format_alternative(request_.alternatives(entry.index))},
            {"difference_from_best",
-            describe_estimate(entry.difference_from_best, false)},
+            describe_estimate(
+                is_conclusive_ ? entry.difference_from_best : Estimate(),
+                false)},
            {"departures", describe_departures(*entry.result, entry.index)}});
       add_deadlocks(*entry.result, description);
       add_target_and_extension(*entry.result, area, description);
@@ -365,6 +384,7 @@ class ResultDescriber {
   const pb::ScenarioRecord& record_;
   const pb::ScenarioRequest& request_;
   const pb::ScenarioResult result_;
+  const bool is_conclusive_;
   const plant::Interval window_;
   const std::vector<Time> series_times_;
 };

@@ -126,7 +126,7 @@ void send_scenario_id(const Responder& responder,
 }
 
 void submit_scenario_request(const ScenarioApi& api, const Responder& responder,
-                             const std::string& request_id,
+                             const SubmissionId& submission,
                              pb::ScenarioRequest request) {
   const auto send_id = std::bind_front(send_scenario_id, responder);
   read_scenario_history(api.context, responder, std::move(request),
@@ -134,8 +134,9 @@ void submit_scenario_request(const ScenarioApi& api, const Responder& responder,
                           api.scenarios.submit_scenario(
                               std::move(complete_request),
                               responder.on_result<pb::ScenarioRecord>(send_id),
-                              request_id,
-                              responder.get_client()->check_awaited);
+                              submission.request_id,
+                              responder.get_client()->check_awaited,
+                              submission.attempt);
                         });
 }
 
@@ -176,7 +177,7 @@ void parse_scenario(const ScenarioApi& api, const Responder& responder,
     if (!reservation.ok()) return responder.send_error(reservation.status());
     const auto submit =
         responder.on_result<pb::ScenarioRequest>(std::bind_front(
-            submit_scenario_request, api, responder, body->request_id));
+            submit_scenario_request, api, responder, body->submission));
     const pb::Genesis& genesis = api.context.service.get_genesis();
     ModelSource source;
     if (!body->plant_file.empty()) {
@@ -234,7 +235,7 @@ void read_scenario_plant_file(const ScenarioApi& api, const std::string& id,
 }
 
 void submit_scenario_body(const ScenarioApi& api, const Responder& responder,
-                          const std::string& request_id, std::string body_text,
+                          const SubmissionId& submission, std::string body_text,
                           const Quota::Reservation& reservation) {
   api.context.scenario_workers.run_task(
       [text = std::move(body_text)] { return split_scenario_body(text); },
@@ -244,7 +245,7 @@ void submit_scenario_body(const ScenarioApi& api, const Responder& responder,
               413, "too_large", std::string(parts.status().message())));
         }
         if (!parts.ok()) return responder.send_error(parts.status());
-        parts->request_id = request_id;
+        parts->submission = submission;
         const auto pending =
             std::make_shared<std::pair<ScenarioBody, Quota::Reservation>>(
                 *std::move(parts), reservation);
@@ -275,14 +276,24 @@ absl::Status post_scenario(const ScenarioApi& api, HttpRequest& request,
   if (!reservation) return create_pending_bytes_error();
   const std::string request_id(request.find_query("request_id").value_or(""));
   // A body that was accepted may be invalid at a later commit point.
-  api.scenarios.find_submission(
-      request_id,
-      [=, text = std::move(request.body)](
-          const absl::StatusOr<pb::ScenarioRecord>& record) mutable {
+  api.scenarios.reserve_submission(
+      request_id, [=, text = std::move(request.body)](
+                      const absl::StatusOr<pb::ScenarioRecord>& record,
+                      std::uint64_t attempt) mutable {
         if (record.ok()) return send_scenario_id(responder, *record);
         if (!absl::IsNotFound(record.status()))
           return responder.send_error(record.status());
-        submit_scenario_body(api, responder, request_id, std::move(text),
+        // After a 503 the attempt may still be accepted, so it keeps its
+        // reservation until that expires.
+        const Responder releasing_responder(
+            [=](HttpResponse response) {
+              if (response.status < 500)
+                api.scenarios.release_submission(request_id, attempt);
+              responder.send_response(std::move(response));
+            },
+            *responder.get_client());
+        submit_scenario_body(api, releasing_responder, {request_id, attempt},
+                             std::move(text),
                              std::exchange(reservation, nullptr));
       });
   return absl::OkStatus();

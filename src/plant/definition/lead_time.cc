@@ -8,7 +8,8 @@
 
 namespace twinwarp::plant {
 
-Duration estimate_lead_time(const PlantDefinition& plant) {
+Duration estimate_lead_time(const PlantDefinition& plant,
+                            double queue_occupancy) {
   // Prevents overflow.
   constexpr double kMaxLeadTime = 52 * kWeek;
   const auto cycle_time = static_cast<double>(get_median_cycle_time(plant));
@@ -31,7 +32,9 @@ Duration estimate_lead_time(const PlantDefinition& plant) {
     const double duration =
         remaining_time +
         std::max(static_cast<double>(object.parameters.process_time.mean),
-                 has_queue ? cycle_time * object.parameters.capacity / 2 : 0);
+                 has_queue
+                     ? cycle_time * object.parameters.capacity * queue_occupancy
+                     : 0);
     lead_time = std::max(lead_time, duration);
     for (const Link& input : object.inputs)
       paths.emplace(duration + static_cast<double>(input.delay), input.peer);

@@ -231,8 +231,13 @@ absl::Status Forecaster::check_availability() const {
   if (horizon_ == 0) {
     return absl::NotFoundError("forecast_horizon=0s disables the forecast");
   }
+  if (!last_error_.ok() &&
+      (current_ == nullptr || current_->find_retained_run() == nullptr)) {
+    return {last_error_.code(),
+            fmt::format("the forecast does not fit the available nodes: {}",
+                        std::string(last_error_.message()))};
+  }
   if (current_ != nullptr) return absl::OkStatus();
-  if (!last_error_.ok()) return last_error_;
   return absl::UnavailableError("the first forecast is being computed");
 }
 

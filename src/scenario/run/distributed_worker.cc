@@ -174,8 +174,8 @@ void DistributedWorker::start(std::shared_ptr<WorkerProgram> program) {
   start_round();
 }
 
-std::size_t DistributedWorker::get_state_bytes() const {
-  return core_ != nullptr ? core_->state_meter.get_size_bytes() : 0;
+StateUsage DistributedWorker::get_state_usage() const {
+  return core_ != nullptr ? core_->state_meter.get_usage() : StateUsage();
 }
 
 void DistributedWorker::handle_message(WorkerIndex sender,

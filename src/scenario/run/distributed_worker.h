@@ -17,6 +17,7 @@
 #include "scenario/executor.h"
 #include "scenario/run/round_exchange.h"
 #include "scenario/run/round_pacer.h"
+#include "scenario/run/state_meter.h"
 
 namespace twinwarp {
 
@@ -92,7 +93,7 @@ class DistributedWorker {
 
   Time get_gvt() const { return pacer_.get_gvt(); }
   // See StateMeter.
-  std::size_t get_state_bytes() const;
+  StateUsage get_state_usage() const;
 
  private:
   enum class MessageType : std::uint32_t { kExchange, kResult };

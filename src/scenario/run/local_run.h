@@ -28,7 +28,7 @@ class LocalRun {
     return writer_ ? writer_->get_added_bytes() : 0;
   }
 
-  std::size_t get_state_bytes() const { return state_meter_.get_size_bytes(); }
+  StateUsage get_state_usage() const { return state_meter_.get_usage(); }
 
   void cancel_recording();
   Time get_time() const {

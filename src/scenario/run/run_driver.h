@@ -10,6 +10,7 @@
 #include "kernel/time_warp_engine.h"
 #include "scenario/context.h"
 #include "scenario/run/run_program.h"
+#include "scenario/run/state_meter.h"
 #include "scenario/scenario.pb.h"
 
 namespace twinwarp {
@@ -41,7 +42,7 @@ class RunDriver {
   virtual Time get_time() const = 0;
 
   // Returns the recent size of the states of this worker's objects.
-  virtual std::size_t get_state_bytes() const = 0;
+  virtual StateUsage get_state_usage() const = 0;
 
   // The size of the baseline that it is recording.
   virtual std::size_t get_recorded_bytes() const { return 0; }

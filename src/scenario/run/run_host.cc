@@ -74,7 +74,7 @@ struct RunHost::Run {
     return object_count * kRunBytesPerObject +
            (specification.nodes_size() > 1 ? kTimeWarpBytesPerStateByte
                                            : kRunBytesPerStateByte) *
-               (std::max(driver->get_state_bytes(), covered_bytes) -
+               (std::max(driver->get_state_usage().size_bytes, covered_bytes) -
                 covered_bytes);
   }
   bool uses_baseline() const {
@@ -228,12 +228,16 @@ void RunHost::stop_oversized_runs() {
             *run, pb::MEMORY_EXCEEDED,
             fmt::format(
                 "a run on workers={} needs more than the {} MiB that a node's "
-                "memory budget allows, at time={}; simulate fewer parts or "
+                "memory budget allows, at time={}, when object \"{}\" is the "
+                "largest; simulate fewer parts or "
                 "objects, use more workers or raise the budget",
                 run->specification.nodes_size(),
                 context_.memory_budget_bytes >> 20,
                 format_time(std::min(run->driver->get_time(),
-                                     run->inputs->get_end_time()))));
+                                     run->inputs->get_end_time())),
+                run->inputs->model.get_definition()
+                    .objects[run->driver->get_state_usage().largest_object]
+                    .name));
         run->driver.reset();
         continue;
       }

@@ -16,6 +16,29 @@ void set_part_totals(const plant::PartTotals& totals, pb::RunOutcome& outcome) {
   append_record(*outcome.mutable_parts(), totals);
 }
 
+// The work in progress is the derivative of KpiCounters::part_milliseconds.
+std::vector<std::int64_t> count_scope_contents(
+    const plant::PlantDefinition& definition, const Snapshot& snapshot) {
+  std::vector<std::int64_t> contents(definition.areas.size() + 1);
+  for (const int sign : {-1, 1}) {
+    const Time time = snapshot.time + (sign > 0 ? kMillisecond : 0);
+    std::vector<plant::KpiShare> shares(definition.areas.size());
+    const auto get_share = [&](plant::AreaIndex area) -> plant::KpiShare& {
+      return shares.at(area);
+    };
+    for (const ObjectState& state : snapshot.objects)
+      plant::add_object_kpis(definition, state.object, state.bytes, time,
+                             get_share);
+    for (const Event& event : snapshot.pending_events)
+      plant::add_event_kpis(definition, event, time, get_share);
+    for (std::size_t area = 0; area < shares.size(); ++area) {
+      contents[0] += sign * shares[area].plant.part_milliseconds;
+      contents[area + 1] += sign * shares[area].area.part_milliseconds;
+    }
+  }
+  return contents;
+}
+
 void merge_outcome(const pb::RunOutcome& part, pb::RunOutcome& merged) {
   merged.set_digest(merged.digest() + part.digest());
   merged.set_event_count(merged.event_count() + part.event_count());
@@ -49,6 +72,8 @@ void merge_all_but_samples(const pb::RunResult& part, pb::RunResult& merged) {
   merged.mutable_profile()->MergeFrom(part.profile());
   merged.mutable_values()->MergeFrom(part.values());
   merged.mutable_waits()->append(part.waits());
+  for (int scope = 0; scope < part.final_contents_size(); ++scope)
+    merged.mutable_final_contents()->at(scope) += part.final_contents(scope);
   merge_intervals(part.intervals(), *merged.mutable_intervals());
   merge_intervals(part.cumulative_intervals(),
                   *merged.mutable_cumulative_intervals());
@@ -115,6 +140,8 @@ void KpiRecorder::record_final_state(const Snapshot& snapshot) {
   pb::RunOutcome& outcome = *result_.mutable_outcome();
   outcome.set_digest(compute_digest(snapshot));
   set_part_totals(plant::count_parts(*definition_, snapshot), outcome);
+  for (const std::int64_t count : count_scope_contents(*definition_, snapshot))
+    result_.add_final_contents(count);
   for (const auto& departure : plant::list_departures(*definition_, snapshot)) {
     // The live twin may have watched the same body.
     if (departure.time <= fork_time_) continue;

@@ -62,7 +62,7 @@ class SequentialRun : public RunDriver {
   }
 
   Time get_time() const override { return time_; }
-  std::size_t get_state_bytes() const override { return state_bytes_; }
+  StateUsage get_state_usage() const override { return state_usage_; }
   std::size_t get_recorded_bytes() const override { return recorded_bytes_; }
   void cancel_recording() override { cancels_recording_ = true; }
 
@@ -94,7 +94,7 @@ class SequentialRun : public RunDriver {
   void complete_slice() {
     if (core_->result) return complete_run();
     time_ = core_->run->get_time();
-    state_bytes_ = core_->run->get_state_bytes();
+    state_usage_ = core_->run->get_state_usage();
     recorded_bytes_ = core_->run->get_recorded_bytes();
     if (!is_paused_) return submit_slice();
     is_slice_due_ = true;
@@ -115,7 +115,7 @@ class SequentialRun : public RunDriver {
   // Belongs to the executor while a task is in progress.
   std::shared_ptr<SequentialCore> core_;
   Time time_;
-  std::size_t state_bytes_ = 0;
+  StateUsage state_usage_;
   std::size_t recorded_bytes_ = 0;
   bool cancels_recording_ = false;
   bool is_paused_ = false;

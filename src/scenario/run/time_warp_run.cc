@@ -152,8 +152,8 @@ class TimeWarpRun : public RunDriver {
 
   Time get_time() const override { return worker_.get_gvt(); }
 
-  std::size_t get_state_bytes() const override {
-    return worker_.get_state_bytes();
+  StateUsage get_state_usage() const override {
+    return worker_.get_state_usage();
   }
 
   void handle_message(WorkerIndex sender, std::string_view message) override {

@@ -292,10 +292,19 @@ ScenarioJob::StartOutcome RunDispatcher::start_next_run(
   const std::size_t thread_count =
       std::max(preemptible_count,
                pool.count_threads() / planners.size() / planner.scenario_count);
-  const std::vector<NodeIndex> nodes =
-      (foreground_pool ? *foreground_pool : pool)
-          .allocate_nodes(*range, compute_fair_worker_count(job, thread_count),
-                          sharing);
+  NodePool& candidates = foreground_pool ? *foreground_pool : pool;
+  const std::size_t worker_count = compute_fair_worker_count(job, thread_count);
+  std::vector<NodeIndex> nodes =
+      candidates.allocate_nodes(*range, worker_count, sharing);
+  // A planner does not wait for the memory that others use for Time Warp: the
+  // sequential engine has the same result.
+  if (nodes.empty() && planner.worker_count == 0 &&
+      !job.has_outgrown_memory() &&
+      NodePool(candidates)
+          .allocate_nodes(*range, worker_count, Sharing::kAlways)
+          .empty()) {
+    nodes = candidates.allocate_nodes({1, 1}, 1, sharing);
+  }
   if (nodes.empty()) return outcome;
   if (foreground_pool) pool.add_run(nodes, /*is_long=*/false);
   job.start_run(nodes);

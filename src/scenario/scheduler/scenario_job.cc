@@ -8,6 +8,7 @@
 #include <optional>
 
 #include "base/check.h"
+#include "scenario/extension.h"
 #include "scenario/membership.h"
 #include "scenario/request.h"
 
@@ -18,6 +19,11 @@ namespace {
 constexpr Duration kInitialStallTimeout = 15 * kSecond;
 constexpr Duration kMaxStallTimeout = 4 * kMinute;
 constexpr Duration kRetryDelay = 100 * kMillisecond;
+// A run that has lost one node this many times may be the cause, so its delay
+// doubles with each further loss. Rolling restarts stay below that.
+constexpr int kMinDelayedLossCount = 8;
+constexpr Duration kMinLossDelay = kSecond;
+constexpr int kMaxLossDelayExponent = 12;
 // A run of this age no longer keeps other scenarios off its nodes.
 constexpr Duration kLongRunAge = 3 * kSecond;
 // A run gets a full backup if it needs this many times as long as that would.
@@ -83,17 +89,28 @@ void ScenarioJob::restore_progress(const pb::ScenarioRecord& record) {
 }
 
 std::string ScenarioJob::get_result_key(std::uint32_t run_index) const {
-  return fmt::format("{}/{}", get_request().id(), run_index);
+  return fmt::format("{}/{}/{}", get_request().id(),
+                     get_request().settling().repetition_count(), run_index);
 }
 
-void ScenarioJob::recover_results(const ResultLocations& locations) {
+void ScenarioJob::inherit_result(const ScenarioJob& previous) {
+  inherited_request_ = previous.get_request();
+  result_ = previous.result_;
+  area_series_ = previous.area_series_;
+  start_time_ = previous.start_time_;
+  *record_.mutable_execution() = previous.record_.execution();
+  record_.set_is_started(true);
+}
+
+void ScenarioJob::recover_results(const ResultLocations& locations,
+                                  std::uint32_t reported_replication_end) {
   for (const std::uint32_t index : pending_runs_) {
     const auto location = locations.find(get_result_key(index));
     if (location != locations.end()) cached_runs_[index] = location->second;
   }
-  if (cached_runs_.empty()) return;
-  const std::uint32_t stride = count_runs_per_replication(get_request());
-  recovered_run_end_ = (cached_runs_.rbegin()->first / stride + 1) * stride;
+  const std::uint32_t run_end =
+      reported_replication_end * count_runs_per_replication(get_request());
+  if (run_end > aggregated_run_count_) recovered_run_end_ = run_end;
 }
 
 void ScenarioJob::fetch_cached_results() {
@@ -106,9 +123,8 @@ void ScenarioJob::fetch_cached_results() {
 }
 
 std::size_t ScenarioJob::estimate_progress_bytes() const {
-  const std::size_t row_count =
-      (context_.definition->areas.size() + 1) *
-      (get_request().horizon() / get_request().sample_interval() + 1);
+  const std::size_t row_count = (context_.definition->areas.size() + 1) *
+                                list_series_times(get_request()).size();
   return row_count * kProgressBytesPerRow *
          (get_request().includes_baseline() ? 3 : 1);
 }
@@ -143,8 +159,7 @@ std::vector<NodeIndex> ScenarioJob::tick() {
       suspected_nodes.push_back(status.failure().suspected_node());
       retry_run(entry->first, status.failure());
       const auto failed = runs_.extract(entry);
-      check_lost_workers(failed.key(), *failed.mapped());
-      if (is_finished()) break;
+      delay_after_losses(failed.key(), *failed.mapped());
     } else {
       entry->second->tick();
     }
@@ -350,6 +365,7 @@ void ScenarioJob::finish_job(pb::ScenarioRecord::State state,
   if (state == pb::ScenarioRecord::DONE) record_.set_progress(1);
   abort_runs_from(0);
   results_.clear();
+  repetition_.reset();
   baseline_plan_.release_entries(get_request().replication_count());
 }
 
@@ -378,10 +394,25 @@ bool ScenarioJob::is_first_replication_next() const {
 pb::ScenarioRecord ScenarioJob::copy_record(
     pb::ScenarioRead::Detail detail) const {
   pb::ScenarioRecord copy = record_;
+  if (inherited_request_) *copy.mutable_request() = *inherited_request_;
+  if (const pb::SettlingPlan& plan = get_request().settling();
+      plan.is_extensible() && get_state() != pb::ScenarioRecord::DONE) {
+    // Each repetition takes half of the remaining progress.
+    copy.set_progress(1 -
+                      std::ldexp(1 - record_.progress() / 2,
+                                 -static_cast<int>(plan.repetition_count())));
+  }
   if (detail >= pb::ScenarioRead::RESULT) copy.set_result(result_);
   if (detail >= pb::ScenarioRead::AREA_SERIES)
     copy.set_area_series(area_series_);
   return copy;
+}
+
+std::uint32_t ScenarioJob::get_replication_end() const {
+  if (inherited_request_) return get_request().replication_count();
+  return early_replications_.empty()
+             ? aggregated_run_count_ / count_runs_per_replication(get_request())
+             : *early_replications_.rbegin() + 1;
 }
 
 void ScenarioJob::take_shared_results() {
@@ -427,7 +458,8 @@ void ScenarioJob::retry_run(std::uint32_t run_index,
   pb::ScenarioExecution& execution = *record_.mutable_execution();
   execution.set_failed_attempt_count(execution.failed_attempt_count() + 1);
   pending_runs_.insert(run_index);
-  retry_time_ = context_.get_monotonic_time() + kRetryDelay;
+  retry_time_ =
+      std::max(retry_time_, context_.get_monotonic_time() + kRetryDelay);
   stall_timeout_ = std::min(2 * stall_timeout_, kMaxStallTimeout);
 }
 
@@ -449,7 +481,7 @@ bool ScenarioJob::raise_worker_count(std::uint32_t run_index,
              list_worker_nodes(context_.twin.get_configuration()).size());
 }
 
-void ScenarioJob::check_lost_workers(std::uint32_t run_index,
+void ScenarioJob::delay_after_losses(std::uint32_t run_index,
                                      const RunMonitor& failed_run) {
   const NodeIndex node = failed_run.get_status().failure().suspected_node();
   for (std::size_t worker = 0; worker < failed_run.get_nodes().size();
@@ -458,17 +490,14 @@ void ScenarioJob::check_lost_workers(std::uint32_t run_index,
       failed_workers_[run_index].emplace(node,
                                          failed_run.get_incarnations()[worker]);
   }
-  std::set<NodeIndex> lost_nodes;
-  std::uint32_t repeated_loss_count = 0;
-  for (const auto& [index, incarnation] : failed_workers_[run_index]) {
-    if (get_active_incarnation(context_.twin.get_configuration(), index) !=
-            incarnation &&
-        !lost_nodes.insert(index).second)
-      ++repeated_loss_count;
-  }
-  if (repeated_loss_count < kMaxLostProcessCount) return;
-  fail_job(pb::NODES_LOST,
-           fmt::format("a run lost a node {} times", kMaxLostProcessCount));
+  int loss_count = 0;
+  for (const auto& [index, incarnation] : failed_workers_[run_index])
+    loss_count += index == node ? 1 : 0;
+  if (loss_count < kMinDelayedLossCount) return;
+  const int exponent =
+      std::min(loss_count - kMinDelayedLossCount, kMaxLossDelayExponent);
+  retry_time_ = std::max(
+      retry_time_, context_.get_monotonic_time() + (kMinLossDelay << exponent));
 }
 
 ResultCollector::Replications ScenarioJob::take_complete_replications() {
@@ -555,8 +584,12 @@ void ScenarioJob::complete_aggregation(ResultCollector::Update& update) {
     context_.run_costs.record_run(profile, context_.get_monotonic_time());
   }
   if (is_finished()) return;
-  result_.swap(*update.record.mutable_result());
-  area_series_.swap(*update.record.mutable_area_series());
+  const bool is_complete = aggregated_run_count_ == count_runs(get_request());
+  if (is_complete) inherited_request_.reset();
+  if (!inherited_request_) {
+    result_.swap(*update.record.mutable_result());
+    area_series_.swap(*update.record.mutable_area_series());
+  }
   const pb::ScenarioExecution& counters = update.record.execution();
   add_run_counters(counters, counters.round_count(),
                    *record_.mutable_execution());
@@ -564,12 +597,18 @@ void ScenarioJob::complete_aggregation(ResultCollector::Update& update) {
   record_.set_progress(std::max(
       record_.progress(),
       static_cast<double>(aggregated_run_count_) / count_runs(get_request())));
-  if (aggregated_run_count_ == count_runs(get_request())) {
-    finish_job(pb::ScenarioRecord::DONE);
+  if (is_complete) {
+    // The request then states the extension that reproduces the result.
+    if (update.is_settled && get_request().has_settling())
+      record_.mutable_request()->mutable_settling()->clear_is_extensible();
+    repetition_ = lengthen_extension(get_request());
+    if (!repetition_) finish_job(pb::ScenarioRecord::DONE);
   } else if (update.saved_record) {
     is_progress_requested_ = false;
     progress_record_ = record_;
     progress_record_->MergeFrom(*update.saved_record);
+    progress_record_->set_repetition_count(
+        get_request().settling().repetition_count());
     progress_record_->set_model_version(context_.twin.get_model().version);
   }
 }

@@ -17,11 +17,6 @@
 
 namespace twinwarp {
 
-// A scenario fails once this many processes that ran or scheduled it were lost
-// without its progress, since it may be the cause. A run's first loss of each
-// node does not count, so that it survives a rolling restart of any cluster.
-inline constexpr std::uint32_t kMaxLostProcessCount = 32;
-
 // The runs of one unfinished scenario or forecast, and its record so far.
 // Callbacks only note what happened; tick acts on it.
 class ScenarioJob {
@@ -34,8 +29,18 @@ class ScenarioJob {
 
   // Continues after the saved replications of `record`. Must be the first call.
   void restore_progress(const pb::ScenarioRecord& record);
+  // Reports the result of `previous`, whose repetition this job is, until it
+  // has all replications itself.
+  void inherit_result(const ScenarioJob& previous);
+  // Present once all runs are complete, if the job must be replaced by one for
+  // this request, which has a longer extension.
+  const std::optional<pb::ScenarioRequest>& get_repetition() const {
+    return repetition_;
+  }
   // Takes the results that nodes have cached instead of computing them again.
-  void recover_results(const ResultLocations& locations);
+  // See pb::ScenarioRecord for `reported_replication_end`.
+  void recover_results(const ResultLocations& locations,
+                       std::uint32_t reported_replication_end);
   // A run that outgrows the memory of its nodes then starts again on twice as
   // many, unless the request fixes their number.
   void allow_more_workers() { allows_more_workers_ = true; }
@@ -56,6 +61,9 @@ class ScenarioJob {
   StartOutcome start_planned_run(NodePool& pool, bool has_spare_nodes);
   // For the run that start_run would start.
   absl::StatusOr<WorkerRange> get_next_worker_range(const NodePool& pool) const;
+  bool has_outgrown_memory() const {
+    return raised_worker_counts_.contains(next_run_index_);
+  }
   // A run with checkpoints stays on its nodes; see find_retained_run.
   void start_run(const std::vector<NodeIndex>& nodes,
                  std::uint32_t checkpoint_stride = 0);
@@ -88,6 +96,8 @@ class ScenarioJob {
   bool is_replicated() const { return get_request().replication_count() > 1; }
   bool is_started() const { return record_.is_started(); }
   pb::ScenarioRecord copy_record(pb::ScenarioRead::Detail detail) const;
+  // The result has no replication from this index on.
+  std::uint32_t get_replication_end() const;
 
   // Returns the completed run that holds a forecast's checkpoints, or null.
   const RunMonitor* find_retained_run() const { return retained_run_.get(); }
@@ -120,17 +130,20 @@ class ScenarioJob {
   // Returns whether the permanently failed run gets another attempt.
   bool raise_worker_count(std::uint32_t run_index,
                           const RunMonitor& failed_run);
-  void check_lost_workers(std::uint32_t run_index,
+  void delay_after_losses(std::uint32_t run_index,
                           const RunMonitor& failed_run);
 
   ScenarioContext& context_;
   BaselineDirectory& baselines_;
   BaselinePlan baseline_plan_;
-  const Time start_time_;
+  Time start_time_;
   // Without its large fields, which most reads do not need.
   pb::ScenarioRecord record_;
   std::string result_;
   std::string area_series_;
+  // The request of those two, while they are inherited.
+  std::optional<pb::ScenarioRequest> inherited_request_;
+  std::optional<pb::ScenarioRequest> repetition_;
   // By the index of the run.
   std::set<std::uint32_t> pending_runs_;
   std::map<std::uint32_t, std::unique_ptr<RunMonitor>> runs_;

@@ -12,6 +12,9 @@ namespace {
 constexpr Duration kAdoptionInterval = 500 * kMillisecond;
 // The writes of one interval must not delay the recovery of the live twin.
 constexpr std::size_t kMaxAdoptedBytes = std::size_t{1} << 20;
+// A scenario fails once it has lost this many schedulers without progress,
+// since it may be the cause.
+constexpr std::uint32_t kMaxLostProcessCount = 32;
 // Scenarios that have lost this many schedulers run one at a time, so that only
 // the one that causes it reaches kMaxLostProcessCount.
 constexpr std::uint32_t kMinSuspectedAdoptionCount = 8;
@@ -55,6 +58,8 @@ void Scheduler::tick() {
   for (auto next = entries_.begin(); next != entries_.end();) {
     auto& [id, entry] = *next++;
     dispatcher_.suspect_nodes(entry.job->tick());
+    if (const auto request = entry.job->get_repetition())
+      repeat_job(entry, *request);
     if (entry.is_tentative) continue;
     save_progress(entry);
     if (entry.job->is_finished()) write_final_record(id, entry);
@@ -85,14 +90,29 @@ void Scheduler::handle_request(const pb::ScenarioCommand& command,
           id && *id != command.submit().id()) {
         return repeat_submission(*id, std::move(reply));
       }
+      if (command.attempt() != 0 &&
+          !store_.is_accepted(command.submit().id())) {
+        const absl::Status status =
+            reservations_.check_attempt(command.attempt());
+        if (!status.ok()) return reply(status);
+      }
       return submit_scenario(command.submit(), std::move(reply));
-    case pb::ScenarioCommand::kFindNumber:
+    case pb::ScenarioCommand::kReserveNumber:
       if (const auto id = find_id_with_same_number(
-              format_scenario_id(0, command.find_number()));
+              format_scenario_id(0, command.reserve_number()));
           id && store_.is_accepted(*id)) {
         return repeat_submission(*id, std::move(reply));
       }
+      if (const absl::Status status = reservations_.reserve_number(
+              command.reserve_number(), command.attempt(),
+              context_.get_monotonic_time());
+          !status.ok()) {
+        return reply(status);
+      }
       return reply(absl::NotFoundError("no scenario has this request_id"));
+    case pb::ScenarioCommand::kReleaseNumber:
+      reservations_.release_number(command.release_number(), command.attempt());
+      return reply(pb::ScenarioRecord());
     case pb::ScenarioCommand::kRead:
       return read_scenario(command.read(), std::move(reply));
     case pb::ScenarioCommand::kCancelId:
@@ -220,7 +240,7 @@ absl::Status Scheduler::check_capacity(
 void Scheduler::read_scenario(const pb::ScenarioRead& read,
                               Callback<pb::ScenarioRecord> done) {
   if (const auto entry = entries_.find(read.id()); entry != entries_.end()) {
-    return done(copy_visible_record(entry->second, read.detail()));
+    return report_result(entry->second, read, std::move(done));
   }
   if (store_.contains_record(read.id())) {
     return finalizer_.read_record(read, std::move(done));
@@ -231,6 +251,40 @@ void Scheduler::read_scenario(const pb::ScenarioRead& read,
         if (!status.ok()) return done(status);
         finalizer_.read_record(read, done);
       }));
+}
+
+void Scheduler::report_result(Entry& entry, pb::ScenarioRead read,
+                              Callback<pb::ScenarioRecord> done) {
+  pb::ScenarioRecord visible = copy_visible_record(entry, read.detail());
+  const std::uint32_t end = entry.job->get_replication_end();
+  if (visible.result().empty() || end <= entry.durable_replication_end)
+    return done(std::move(visible));
+  // The margin makes the number of writes logarithmic.
+  if (end > entry.reported_replication_end) {
+    entry.reported_replication_end =
+        std::min(end + end / 2, visible.request().replication_count());
+  }
+  read.set_detail(pb::ScenarioRead::AREA_SERIES);
+  absl::StatusOr<pb::ScenarioRecord> stored = store_.find_local_record(read);
+  if (!stored.ok())
+    return done(absl::UnavailableError(stored.status().message()));
+  if (get_record_version(*stored).is_final())
+    return finalizer_.read_record(read, std::move(done));
+  stored->set_reported_replication_end(entry.reported_replication_end);
+  store_.write_record(
+      *stored,
+      lifetime_.guard_callback(
+          [this, stored_end = entry.reported_replication_end,
+           visible = std::move(visible),
+           done = std::move(done)](const absl::Status& status) {
+            if (!status.ok()) return done(status);
+            if (const auto item = entries_.find(visible.request().id());
+                item != entries_.end()) {
+              item->second.durable_replication_end =
+                  std::max(item->second.durable_replication_end, stored_end);
+            }
+            done(visible);
+          }));
 }
 
 void Scheduler::cancel_scenario(const std::string& id,
@@ -382,16 +436,28 @@ Scheduler::Entry& Scheduler::add_entry(const pb::ScenarioRecord& record) {
   entry.job =
       std::make_unique<ScenarioJob>(context_, baselines_, request, mode);
   entry.job->restore_progress(record);
-  entry.job->recover_results(inventory_.get_result_locations());
+  entry.job->recover_results(inventory_.get_result_locations(),
+                             record.reported_replication_end());
+  entry.reported_replication_end = record.reported_replication_end();
   entry.save_time = context_.get_monotonic_time();
   dispatcher_.add_job(*entry.job);
   return entry;
 }
 
+void Scheduler::repeat_job(Entry& entry, const pb::ScenarioRequest& request) {
+  dispatcher_.remove_job(request.id());
+  auto job = std::make_unique<ScenarioJob>(context_, baselines_, request,
+                                           dispatcher_.choose_mode(request));
+  job->inherit_result(*entry.job);
+  entry.job = std::move(job);
+  dispatcher_.add_job(*entry.job);
+}
+
 // A failed write only makes another scheduler repeat some replications.
 void Scheduler::save_progress(Entry& entry) {
   const Time now = context_.get_monotonic_time();
-  if (const auto record = entry.job->take_progress_record()) {
+  if (auto record = entry.job->take_progress_record()) {
+    record->set_reported_replication_end(entry.reported_replication_end);
     entry.save_time = now;
     store_.write_record(*record, [](const absl::Status& /*status*/) {});
   }

@@ -13,6 +13,7 @@
 #include "scenario/forecast/forecast_record.h"
 #include "scenario/forecast/forecaster.h"
 #include "scenario/scheduler/fork_time_selector.h"
+#include "scenario/scheduler/request_reservations.h"
 #include "scenario/scheduler/run_dispatcher.h"
 #include "scenario/scheduler/scenario_job.h"
 #include "scenario/store/record_finalizer.h"
@@ -59,6 +60,9 @@ class Scheduler {
     bool is_tentative = false;
     // Whether it may be why its earlier schedulers were lost.
     bool is_suspected = false;
+    // See pb::ScenarioRecord: the value to store, and the durable one.
+    std::uint32_t reported_replication_end = 0;
+    std::uint32_t durable_replication_end = 0;
     Time next_write_time = 0;
     // When it was added, or its progress was last saved.
     Time save_time = 0;
@@ -78,6 +82,9 @@ class Scheduler {
   absl::Status check_capacity(const pb::ScenarioRequest& request) const;
   void read_scenario(const pb::ScenarioRead& read,
                      Callback<pb::ScenarioRecord> done);
+  // Replies once a later scheduler would know which replications to restore.
+  void report_result(Entry& entry, pb::ScenarioRead read,
+                     Callback<pb::ScenarioRecord> done);
   void cancel_scenario(const std::string& id,
                        Callback<pb::ScenarioRecord> done);
   absl::StatusOr<pb::ScenarioRecords> list_scenarios(
@@ -95,6 +102,7 @@ class Scheduler {
   bool can_adopt_record(const pb::ScenarioRecord& record);
   void adopt_record(pb::ScenarioRecord record);
   Entry& add_entry(const pb::ScenarioRecord& record);
+  void repeat_job(Entry& entry, const pb::ScenarioRequest& request);
   void save_progress(Entry& entry);
   void write_final_record(const std::string& id, Entry& entry);
 
@@ -104,6 +112,7 @@ class Scheduler {
                        return context_.twin.get_configuration().epoch();
                      }};
   RecordFinalizer finalizer_{store_};
+  RequestReservations reservations_;
   BaselineDirectory baselines_;
   CacheInventory inventory_{context_, baselines_};
   LiveChangeMonitor live_changes_;

@@ -9,6 +9,7 @@
 #include "rpc/message_codec.h"
 #include "scenario/request.h"
 #include "scenario/run/run_result.h"
+#include "scenario/statistics/settling.h"
 #include "scenario/store/result_reader.h"
 
 namespace twinwarp {
@@ -56,7 +57,9 @@ void append_bottleneck(const std::map<ObjectIndex, std::uint32_t>& counts,
 // Counts the rows that are not in a series, of all alternatives.
 std::size_t count_total_rows(const pb::ScenarioRequest& request,
                              std::size_t area_count) {
-  return (area_count + 1) * (request.extension() > 0 ? 3 : 1) *
+  return (area_count + 1) *
+         (request.extension() > 0 || request.settling().is_extensible() ? 3
+                                                                        : 1) *
          std::max(request.alternatives_size(), 1);
 }
 
@@ -83,21 +86,22 @@ std::size_t estimate_result_bytes(const pb::ScenarioRequest& request,
 
 ResultAggregator::ResultAggregator(SharedDefinition definition,
                                    pb::ScenarioRequest request,
-                                   bool is_later_alternative)
+                                   int alternative_index)
     : definition_(std::move(definition)),
       request_(std::move(request)),
+      alternative_index_(alternative_index),
       first_sample_(get_window(request_).begin > request_.fork_time() ? 1 : 0),
       last_sample_(first_sample_ +
                    static_cast<int>(list_series_times(request_).size()) - 1),
       scope_count_(definition_->areas.size() + 1),
       period_count_(request_.extension() > 0 ? 3 : 1),
-      interval_count_(period_count_ + (is_later_alternative
+      interval_count_(period_count_ + (alternative_index > 0
                                            ? 0
                                            : last_sample_ - first_sample_)),
       rows_(scope_count_ * interval_count_) {
-  if (is_later_alternative) return;
+  if (alternative_index > 0) return;
   for (int index = 1; index < request_.alternatives_size(); ++index)
-    later_alternatives_.emplace_back(definition_, request_, true);
+    later_alternatives_.emplace_back(definition_, request_, index);
 }
 
 void ResultAggregator::add_replication(std::uint32_t replication,
@@ -130,6 +134,10 @@ void ResultAggregator::add_runs(std::uint32_t replication,
     outcome = run.outcome();
     outcome.set_start_job_count(get_sample_totals(run, 0).plant.job_count);
     outcome.set_meets_target(meets_target(values.back()));
+    if (view == kScenarioView && request_.has_settling()) {
+      *outcome.mutable_settling() =
+          measure_settling(request_, run, *runs[kBaselineView]);
+    }
     if (!request_.rank_kpi().empty()) {
       const auto value =
           values
@@ -290,6 +298,8 @@ void ResultAggregator::consume_state(const pb::ScenarioResult& result,
 
 pb::ScenarioResult ResultAggregator::encode_totals() const {
   pb::ScenarioResult totals = outcomes_;
+  *totals.mutable_settling() =
+      evaluate_settling(request_, alternative_index_, outcomes_);
   for (std::size_t scope = 0; scope < scope_count_; ++scope) {
     const Row* const rows = &rows_[get_row_index(scope, 0)];
     append_row(rows[kWindowPeriod], *totals.mutable_totals());
@@ -300,6 +310,13 @@ pb::ScenarioResult ResultAggregator::encode_totals() const {
   for (const auto& alternative : later_alternatives_)
     *totals.add_later_alternatives() = alternative.encode_totals();
   return totals;
+}
+
+bool ResultAggregator::is_settled() const {
+  return evaluate_settling(request_, alternative_index_, outcomes_)
+             .is_settled() &&
+         std::ranges::all_of(later_alternatives_,
+                             &ResultAggregator::is_settled);
 }
 
 void ResultAggregator::encode_result(pb::ScenarioRecord& record,

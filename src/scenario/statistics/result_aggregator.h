@@ -27,7 +27,7 @@ std::size_t estimate_result_bytes(const pb::ScenarioRequest& request,
 class ResultAggregator {
  public:
   ResultAggregator(SharedDefinition definition, pb::ScenarioRequest request,
-                   bool is_later_alternative = false);
+                   int alternative_index = 0);
 
   // `runs` are in the order of specify_run.
   void add_replication(std::uint32_t replication,
@@ -35,6 +35,9 @@ class ResultAggregator {
 
   // Sets record.result and record.area_series from the replications so far.
   void encode_result(pb::ScenarioRecord& record, bool includes_state) const;
+
+  // Whether each alternative has settled. Requires a replication.
+  bool is_settled() const;
 
   // Continues from a record that was encoded with its state. Must be the first
   // call.
@@ -71,6 +74,7 @@ class ResultAggregator {
 
   SharedDefinition definition_;
   pb::ScenarioRequest request_;
+  int alternative_index_;
   // The indexes in RunResult::samples of the first and last time of the series.
   int first_sample_;
   int last_sample_;

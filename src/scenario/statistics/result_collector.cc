@@ -33,8 +33,9 @@ ResultCollector::Update ResultCollector::add_replications(
     }
     add_replication(replication, results, runs);
   }
-  (provisional_ ? provisional_ : ordered_)
-      ->encode_result(update.record, /*includes_state=*/false);
+  const ResultAggregator& aggregator = provisional_ ? *provisional_ : *ordered_;
+  aggregator.encode_result(update.record, /*includes_state=*/false);
+  update.is_settled = aggregator.is_settled();
   if (saves_progress && ordered_count_ > saved_count_ &&
       ordered_count_ < initial_record_.request().replication_count()) {
     saved_count_ = ordered_count_;

@@ -39,6 +39,7 @@ class ResultCollector {
     // new.
     std::optional<pb::ScenarioRecord> saved_record;
     std::vector<pb::RunProfile> profiles;
+    bool is_settled = false;
   };
 
   explicit ResultCollector(pb::ScenarioRecord saved_record)

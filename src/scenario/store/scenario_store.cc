@@ -21,7 +21,9 @@ std::uint64_t hash_entry(const pb::ScenarioIndex::Entry& entry) {
       entry.id().data(), entry.id().size(),
       entry.state() + (std::uint64_t{entry.saved_replication_count()} << 8) +
           (std::uint64_t{entry.adoption_count()} << 16) +
-          (entry.scheduler_epoch() << 24) + (entry.tentative_epoch() << 44));
+          (entry.scheduler_epoch() << 24) + (entry.tentative_epoch() << 44) +
+          (std::uint64_t{entry.repetition_count()} << 2) +
+          (std::uint64_t{entry.reported_replication_end()} << 56));
 }
 
 void erase_record(const std::string& id, WriteBatch& batch) {
@@ -86,6 +88,8 @@ void ScenarioStore::write_record(pb::ScenarioRecord record,
   entry.set_scheduler_epoch(record.scheduler_epoch());
   entry.set_adoption_count(record.adoption_count());
   entry.set_tentative_epoch(record.tentative_epoch());
+  entry.set_reported_replication_end(record.reported_replication_end());
+  entry.set_repetition_count(record.repetition_count());
   entry.set_size_bytes(record.request().ByteSizeLong() +
                        record.result().size() + record.area_series().size());
   WriteBatch batch;

@@ -31,9 +31,11 @@ struct RecordVersion {
   bool operator==(const RecordVersion&) const = default;
   std::strong_ordering operator<=>(const RecordVersion& other) const {
     return std::tuple(is_accepted(), tentative_epoch, scheduler_epoch, state,
+                      reported_replication_end, repetition_count,
                       saved_replication_count, adoption_count) <=>
            std::tuple(other.is_accepted(), other.tentative_epoch,
                       other.scheduler_epoch, other.state,
+                      other.reported_replication_end, other.repetition_count,
                       other.saved_replication_count, other.adoption_count);
   }
 
@@ -43,13 +45,16 @@ struct RecordVersion {
   std::uint64_t scheduler_epoch = 0;
   std::uint32_t adoption_count = 0;
   std::uint64_t tentative_epoch = 0;
+  std::uint32_t reported_replication_end = 0;
+  std::uint32_t repetition_count = 0;
 };
 
 // Takes a record or an entry of an index.
 RecordVersion get_record_version(const auto& record) {
-  return {record.state(), record.saved_replication_count(),
+  return {record.state(),           record.saved_replication_count(),
           record.scheduler_epoch(), record.adoption_count(),
-          record.tentative_epoch()};
+          record.tentative_epoch(), record.reported_replication_end(),
+          record.repetition_count()};
 }
 
 // The scenario records on this node's disk. A record is replaced only by one

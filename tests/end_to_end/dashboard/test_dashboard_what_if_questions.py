@@ -189,3 +189,16 @@ def test_result_without_the_selected_area_shows_the_plant(api, browser):
     open_result(api, browser, "?area=former", horizon="1h")
     assert 'no area named "former"' in browser.get_text(RESULT)
     assert browser.get_value("[name=area]") == ""
+
+
+def test_unsettled_result_is_labeled_and_not_called_overall(api, browser):
+    stop = STOP_CHANGE | {"after": "50m"}
+    for fields in (
+        {"changes": [stop]},
+        {"alternatives": [{"changes": [stop]}, {"changes": []}]},
+    ):
+        open_result(api, browser, horizon="1h", extension="10m", **fields)
+        browser.wait_for_text(RESULT, "not settled")
+        text = browser.get_text(RESULT)
+        assert "of difference still in the plant" in text
+        assert "Overall" not in text and "Rank" not in text

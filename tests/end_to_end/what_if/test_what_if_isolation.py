@@ -5,7 +5,6 @@ import json
 import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
 import pytest
 
@@ -14,13 +13,13 @@ from end_to_end.api.test_api_limits import (
     check_peak_memory,
     get_peak_memory_bytes,
 )
-from local_cluster import parse_time, wait_until
+from local_cluster import REPOSITORY, parse_time, wait_until
 from support.api_contract import SECOND, ApiClient
 from support.what_if_support import run_scenario, submit_scenario, wait_for_scenario
 
 pytestmark = pytest.mark.idle_cores
 
-CAR_PLANT = Path(__file__).parents[1] / "examples" / "car-plant.json"
+CAR_PLANT = REPOSITORY / "examples" / "car-plant.json"
 
 
 def create_lines(line_count):

@@ -8,6 +8,7 @@ import pytest
 
 from end_to_end.api.test_api_limits import MEBIBYTE, check_peak_memory
 from end_to_end.what_if.test_what_if_isolation import create_lines
+from local_cluster import wait_until
 from support.api_contract import SECOND, ApiClient
 from support.what_if_support import run_scenario, submit_scenario, wait_for_scenario
 
@@ -92,3 +93,46 @@ def test_results_of_many_finely_sampled_runs_take_bounded_memory(start_node):
 
     assert scenario["result"]["replication_count"] == 150
     check_peak_memory(api.cluster, 200 * MEBIBYTE)
+
+
+def test_run_that_outgrows_the_budget_names_its_largest_object(start_node):
+    objects = [
+        {"name": "weld", "type": "station", "cycle_time": "1m", "next": "sink"},
+        {"name": "sink", "type": "sink"},
+    ]
+    for rack, interval in zip("abcd", ("20ms", "20ms", "15ms", "20ms")):
+        objects += [
+            {"name": f"{rack}-in", "type": "source", "interval": interval}
+            | {"next": rack},
+            {"name": rack, "type": "buffer", "capacity": 5, "next": "weld"},
+        ]
+    api = start_node({"format": 1, "objects": objects})
+    change = {"type": "buffer", "set": {"capacity": 1_000_000}}
+
+    path = submit_scenario(api, horizon="8h", changes=[change])
+
+    error = wait_until(lambda: api.get_json(path).get("error"), timeout=300)
+    assert error["code"] == "too_large"
+    assert 'object "c" is the largest' in error["message"]
+    check_peak_memory(api.cluster, 128 * MEBIBYTE)
+
+
+def test_third_planner_does_not_wait_for_the_memory_of_time_warp(start_cluster):
+    objects = [{"name": "in", "type": "source", "next": "s0", "lp": 0}]
+    objects += [
+        {"name": f"s{lp}", "type": "station", "next": f"s{lp + 1}", "lp": lp}
+        | {"cycle_time": "200ms"}
+        for lp in range(5)
+    ]
+    objects.append({"name": "s5", "type": "sink", "lp": 4})
+    options = "--memory-budget=172MiB --scenario-threads=1 --forecast-horizon=0s"
+    plant = {"format": 1, "objects": objects}
+    api = ApiClient(start_cluster(*options.split(), plant=plant))
+    request = {"engine": "time_warp", "workers": 5}
+    paths = [submit_scenario(api, horizon="168h", planner=x, **request) for x in "ab"]
+    wait_until(lambda: all(api.get_json(x)["progress"] > 0 for x in paths), 300)
+
+    scenario = run_scenario(api, horizon="1m", planner="c", **request)
+
+    assert scenario["execution"]["sequential_run_count"] == 1
+    assert [api.get_json(path)["status"] for path in paths] == ["running"] * 2

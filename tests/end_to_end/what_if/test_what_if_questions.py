@@ -80,16 +80,18 @@ def test_maintenance_at_the_end_of_the_shift_costs_less(run_example):
     assert early["high"] < late["low"] < late["high"] < 0
 
 
-def test_maintenance_costs_as_much_late_as_early_with_the_extension(run_example):
-    alternatives = run_example("maintenance-windows")["alternatives"]
-    early, _, late = sorted(alternatives, key=lambda entry: entry["index"])
-    assert get_difference(late, "job_count")["low"] > -30
-    early_cost, late_cost = (
-        get_difference(entry["extension"]["overall"], "job_count")["mean"]
-        for entry in (early, late)
-    )
-    assert late_cost == pytest.approx(early_cost, abs=5)
-    assert late_cost < -30
+def test_overall_costs_of_maintenance_are_those_of_a_week(api, start_time, run_example):
+    def list_costs(result):
+        return [
+            get_difference(entry["extension"]["overall"], "job_count")["mean"]
+            for entry in sorted(result["alternatives"], key=lambda x: x["index"])
+        ]
+
+    request = json.loads((EXAMPLES / "maintenance-windows.json").read_text())
+    week = run_scenario(api, at=start_time, extension="160h", **request)["result"]
+    costs = list_costs(run_example("maintenance-windows"))
+    assert costs == pytest.approx(list_costs(week), abs=5)
+    assert max(costs) < -10
 
 
 def test_later_breaks_apply_to_paint_alone(run_example):

@@ -1,7 +1,10 @@
 """A repeated submission creates no second what-if."""
 
 import json
+import time
 import uuid
+from concurrent.futures import ThreadPoolExecutor
+from datetime import datetime, timezone
 
 import pytest
 
@@ -54,3 +57,20 @@ def test_repeated_what_if_gets_its_id_after_its_body_became_invalid(
     second = post_scenario("first")
 
     assert (second.status, second.json) == (202, first.json)
+
+
+def test_concurrent_repetitions_are_not_both_accepted_and_refused(start_cluster):
+    options = ("--lateness=0s", "--forecast-horizon=0s")
+    cluster = start_cluster(*options, plant=create_lines(1), node_count=1)
+    with ThreadPoolExecutor(8) as pool:
+        for attempt in range(100):
+            # This time is committed while the repetitions are validated.
+            at = datetime.fromtimestamp(time.time() - attempt % 25 / 1000, timezone.utc)
+            change = {"object": "cell-0", "stop_for": "5s", "at": at.isoformat()}
+            body = {"horizon": "1m", "changes": [change]}
+            path = f"/v1/scenarios?request_id={attempt}"
+            futures = [
+                pool.submit(cluster.send_until_decided, "POST", path, body)
+                for _ in range(8)
+            ]
+            assert {future.result().status for future in futures} in ({202}, {400})

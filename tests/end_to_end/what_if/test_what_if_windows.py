@@ -122,13 +122,13 @@ def test_cost_of_a_late_stop_is_reported_beyond_the_window(example_api):
 @pytest.mark.parametrize(
     ("fields", "extension"),
     [
-        ({"changes": [STOP | {"stop_for": "5h"}]}, "10m"),
+        ({"changes": [STOP | {"stop_for": "5h"}]}, "4h51m"),
         ({"changes": [STOP | {"after": "9m30s"}]}, "1m"),
         ({"changes": [STOP]}, None),
         ({"changes": [STOP | {"stop_for": "5h"}], "baseline": False}, None),
     ],
 )
-def test_default_extension_is_needed_and_at_most_the_horizon(api, fields, extension):
+def test_default_extension_follows_a_late_stop_with_a_baseline(api, fields, extension):
     scenario = run_scenario(api, **{"horizon": "10m", "baseline": True} | fields)
     assert scenario["request"].get("extension") == extension
 

@@ -274,12 +274,15 @@ export interface Totals {
 interface Outcome extends Totals {
   target?: Probability & { baseline?: Probability };
   departures: Departure[];
-  extension?: { to: string; beyond: Totals; overall: Totals };
+  extension?: { to: string; beyond: Totals; overall: Totals | null };
+  /** Null for changes without a baseline. */
+  is_settled?: boolean | null;
+  pending_job_difference?: number | null;
 }
 
 export interface Alternative extends Outcome {
   name: string;
-  rank: number;
+  rank: number | null;
   difference_from_best: Interval;
 }
 

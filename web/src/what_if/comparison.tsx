@@ -1,6 +1,6 @@
 import type { ComponentChildren, VNode } from "preact";
 import { Table } from "../common/components";
-import { KPIS } from "../common/format";
+import { formatKpi, KPIS } from "../common/format";
 import type {
   Alternative,
   ScenarioResult,
@@ -12,6 +12,7 @@ import {
   describeTarget,
   formatProbabilityInterval,
   formatRunCount,
+  getOverallLabel,
 } from "./result_answers";
 import {
   BottleneckCell,
@@ -43,9 +44,11 @@ export function ComparisonTable(props: {
     />
   );
   const plantSuffix = area ? ", whole plant" : "";
-  const rows: Row[] = [
+  const rankRows: Row[] = [
     [
-      `Rank: ${KPIS[rankKpi].label}${result.extension ? ", overall" : ""}${plantSuffix}`,
+      result.is_settled === false
+        ? `Order so far: ${KPIS[rankKpi].label}${plantSuffix}`
+        : `Rank: ${KPIS[rankKpi].label}${result.extension ? ", overall" : ""}${plantSuffix}`,
       ({ rank }) => rank,
     ],
     [
@@ -58,6 +61,9 @@ export function ComparisonTable(props: {
         />
       ),
     ],
+  ];
+  const rows: Row[] = [
+    ...(alternatives[0]?.rank === null ? [] : rankRows),
     [
       "Jobs, P10 / P50 / P90",
       (entry) => formatPercentiles("job_count", selectScope(entry).job_count),
@@ -65,9 +71,24 @@ export function ComparisonTable(props: {
     ["Jobs against baseline", renderCost],
   ];
   if (result.extension) {
+    rows.push([
+      "Beyond the window",
+      ({ extension }) => renderCost(extension?.beyond),
+    ]);
+  }
+  if (result.extension?.overall) {
+    rows.push([
+      getOverallLabel(result),
+      ({ extension }) => renderCost(extension?.overall ?? undefined),
+    ]);
+  }
+  if (result.is_settled != null) {
     rows.push(
-      ["Beyond the window", ({ extension }) => renderCost(extension?.beyond)],
-      ["Overall", ({ extension }) => renderCost(extension?.overall)],
+      [
+        `Jobs of difference still in the plant${plantSuffix}`,
+        (entry) => formatKpi("job_count", entry.pending_job_difference ?? null),
+      ],
+      ["Effect", ({ is_settled }) => (is_settled ? "settled" : "not settled")],
     );
   }
   if (props.target) {

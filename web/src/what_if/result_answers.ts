@@ -94,6 +94,11 @@ export function describeDeparture(
   ];
 }
 
+/** Labels the figures that cover the window and the extension. */
+export function getOverallLabel(result: ScenarioResult): string {
+  return result.is_settled === false ? "So far" : "Overall";
+}
+
 /** Returns the answers to the questions of a request, with their intervals. */
 export function listAnswers(result: ScenarioResult, target?: Target): Tile[] {
   const { job_count: jobs } = result.plant;
@@ -106,13 +111,22 @@ export function listAnswers(result: ScenarioResult, target?: Target): Tile[] {
     const { to, beyond, overall } = result.extension;
     const periods = {
       [`Beyond the window, until ${formatDateTime(to)}`]: beyond,
-      Overall: overall,
+      [getOverallLabel(result)]: overall,
     };
-    for (const [label, { plant }] of Object.entries(periods)) {
+    for (const [label, totals] of Object.entries(periods)) {
+      if (!totals) continue;
+      const { plant } = totals;
       answers.push(
         describeMeanJobs(label, plant.job_count.difference ?? plant.job_count),
       );
     }
+  }
+  if (jobs.difference && result.is_settled != null) {
+    answers.push([
+      "Effect",
+      result.is_settled ? "settled" : "not settled",
+      `${formatKpi("job_count", result.pending_job_difference ?? null)} jobs of difference still in the plant`,
+    ]);
   }
   const addProbabilityTile = (label: string, estimate?: Probability): void => {
     if (!estimate) return;

@@ -1,0 +1,125 @@
+#include "scenario/extension.h"
+
+#include <algorithm>
+#include <map>
+
+#include "plant/definition/lead_time.h"
+#include "plant/definition/parameters.h"
+#include "scenario/arithmetic.h"
+#include "scenario/request.h"
+
+namespace twinwarp {
+namespace {
+
+// The check period then starts one lead time after the changes.
+constexpr int kInitialLeadTimeCount = 4;
+
+// Each is kMinTime without such a change.
+struct ChangeEnds {
+  Time any_change = kMinTime;
+  // A stop, or a parameter that is set again later.
+  Time temporary_change = kMinTime;
+};
+
+// Raises `ends`. Returns whether all of `changes` are stops or watches.
+bool add_change_ends(const std::vector<Reading>& changes, ChangeEnds& ends) {
+  bool has_only_stops = true;
+  std::map<SensorIndex, Time> first_times;
+  for (const Reading& change : changes) {
+    const plant::Parameter parameter = plant::get_parameter(change.sensor);
+    if (parameter == plant::Parameter::kWatch) continue;
+    const bool is_stop = parameter == plant::Parameter::kStopFor;
+    has_only_stops &= is_stop;
+    const Time end =
+        change.time +
+        (is_stop ? parse_duration(change.value.get_string()).value_or(0) : 0);
+    ends.any_change = std::max(ends.any_change, end);
+    if (is_stop ||
+        first_times.try_emplace(change.sensor, end).first->second < end)
+      ends.temporary_change = std::max(ends.temporary_change, end);
+  }
+  return has_only_stops;
+}
+
+// Stops counting beyond kMaxHorizon.
+Time add_working_time(const plant::Schedule& schedule, Time time,
+                      Duration remaining) {
+  for (const Time limit = time + kMaxHorizon; remaining > 0 && time < limit;) {
+    const plant::ShiftStatus status =
+        schedule.is_followed
+            ? schedule.calendar.get_shift_status(time, schedule.overtime)
+            : plant::ShiftStatus();
+    Duration step = std::min(status.valid_until, limit) - time;
+    if (status.is_on_shift) {
+      step = std::min(step, remaining);
+      remaining -= step;
+    }
+    time += step;
+  }
+  return time;
+}
+
+void raise_horizon(Duration min_horizon, pb::ScenarioRequest& request) {
+  // Whole intervals let similar requests share the results of baselines.
+  const Duration interval = request.sample_interval();
+  const Duration step = std::max(min_horizon - request.horizon(), interval);
+  const Duration added = std::min(divide_rounding_up(step, interval) * interval,
+                                  kMaxHorizon - request.horizon());
+  request.set_extension(request.extension() + added);
+  request.set_horizon(request.horizon() + added);
+}
+
+}  // namespace
+
+void extend_horizon(const plant::PlantDefinition& definition,
+                    const plant::Schedule& schedule,
+                    pb::ScenarioRequest& request) {
+  request.set_horizon(request.horizon() + request.extension());
+  set_default_sample_interval(definition, request);
+  // Without a baseline, a change has no cost to report.
+  if (!request.includes_baseline()) return;
+  pb::SettlingPlan plan;
+  const bool has_edit = !request.plant_delta().empty();
+  ChangeEnds ends = {.any_change = has_edit ? request.fork_time() : kMinTime};
+  for (const pb::ScenarioRequest& alternative : list_alternatives(request)) {
+    const auto changes = convert_request_changes(definition, alternative);
+    plan.add_has_only_stops(add_change_ends(changes.value(), ends) &&
+                            !has_edit);
+  }
+  if (ends.any_change == kMinTime) return;
+  plan.set_change_duration(ends.any_change - request.fork_time());
+  plan.set_lead_time(plant::estimate_lead_time(definition));
+  plan.set_min_lead_time(
+      plant::estimate_lead_time(definition, /*queue_occupancy=*/0));
+  plan.set_cycle_time(plant::get_median_cycle_time(definition));
+  // A very large buffer is rarely half full.
+  const Duration likely_lead_time =
+      std::min(plan.lead_time(), 2 * plan.min_lead_time());
+  plan.set_min_extended_horizon(
+      add_working_time(schedule, ends.any_change,
+                       kInitialLeadTimeCount * likely_lead_time) -
+      request.fork_time());
+  const bool has_late_change =
+      ends.temporary_change != kMinTime &&
+      add_working_time(schedule, ends.temporary_change, plan.lead_time()) >
+          get_window(request).end;
+  plan.set_is_extensible(!request.has_extension() &&
+                         (has_late_change || !request.alternatives().empty()));
+  if (plan.is_extensible() && has_late_change)
+    raise_horizon(plan.min_extended_horizon(), request);
+  *request.mutable_settling() = std::move(plan);
+}
+
+std::optional<pb::ScenarioRequest> lengthen_extension(
+    pb::ScenarioRequest request) {
+  if (!request.settling().is_extensible() || request.horizon() >= kMaxHorizon)
+    return std::nullopt;
+  pb::SettlingPlan& plan = *request.mutable_settling();
+  plan.set_repetition_count(plan.repetition_count() + 1);
+  raise_horizon(std::max(2 * request.horizon() - plan.change_duration(),
+                         plan.min_extended_horizon()),
+                request);
+  return request;
+}
+
+}  // namespace twinwarp

@@ -1,0 +1,24 @@
+#pragma once
+
+#include <optional>
+
+#include "plant/definition/clock_time.h"
+#include "scenario/scenario.pb.h"
+
+// How long the runs of a request continue beyond its window. See
+// journal/settling.md.
+namespace twinwarp {
+
+// Sets the pb::SettlingPlan of a valid request and the default of its
+// extension, and adds the extension to the horizon. Takes as long as
+// validate_request.
+void extend_horizon(const plant::PlantDefinition& definition,
+                    const plant::Schedule& schedule,
+                    pb::ScenarioRequest& request);
+
+// Returns `request` with at least twice the time after its changes, up to
+// kMaxHorizon. Returns nothing if it is not extensible, or has that horizon.
+std::optional<pb::ScenarioRequest> lengthen_extension(
+    pb::ScenarioRequest request);
+
+}  // namespace twinwarp
