@@ -62,6 +62,9 @@ void add_mqtt_bridge_command(CLI::App& app) {
                       "Longest time from a timestamp to the broker");
   add_duration_option(command, "--reconnect-grace", options->reconnect_grace,
                       "Wait for publishers after an outage of the broker");
+  add_duration_option(
+      command, "--max-publisher-wait", options->max_publisher_wait,
+      "Wait for an overdue publisher; max_hold also limits this");
   command.add_flag("!--no-hold", options->is_holding, "Send no watermarks");
   CLI::Option* const json = command.add_flag("--json")->description(
       "Print one JSON object at the end");

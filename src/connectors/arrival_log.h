@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <deque>
 #include <map>
 #include <set>
 #include <span>
@@ -15,6 +16,13 @@ namespace twinwarp {
 // save. See journal/mqtt-bridge.md.
 class ArrivalLog {
  public:
+  struct Match {
+    // Null if the message is new.
+    const pb::MqttArrival* first_delivery = nullptr;
+    // Whether it could also be a new message with the same content.
+    bool is_ambiguous = false;
+  };
+
   // Call this before the first message of each connection.
   void start_connection(bool is_session_resumed);
 
@@ -23,9 +31,9 @@ class ArrivalLog {
   // log that they repeat gets those IDs.
   void renumber_entries(std::span<const std::size_t> content_hashes);
 
-  // Call this for each message. Returns null unless it is a redelivery; a new
-  // message ends the earlier use of its packet ID.
-  const pb::MqttArrival* match_message(const ReceivedMessage& message);
+  // Call this for each message. A new one ends the earlier use of its packet
+  // ID.
+  Match match_message(const ReceivedMessage& message);
 
   // Returns the new entry. Requires: `message` has QoS 1.
   pb::MqttArrival& add_message(const ReceivedMessage& message,
@@ -39,11 +47,19 @@ class ArrivalLog {
   void import_state(const pb::MqttState& state);
 
  private:
+  void forget_packet_ids();
+  Match match_content(const ReceivedMessage& message);
   void erase_all_entries();
   void erase_entry(std::uint16_t packet_id);
 
   std::map<std::uint16_t, pb::MqttArrival> entries_by_packet_id_;
   std::set<std::uint16_t> changed_packet_ids_;
+  // What a broker that has changed the packet IDs may still deliver again, in
+  // order of arrival.
+  std::deque<pb::MqttArrival> unnumbered_entries_;
+  // Whether renumber_entries has found entries, and a marker among them.
+  bool is_renumbered_ = false;
+  bool has_renumbered_marker_ = false;
   // Of the last message that was no redelivery.
   std::uint16_t last_packet_id_ = 0;
   bool has_new_message_ = false;

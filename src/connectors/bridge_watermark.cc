@@ -68,7 +68,7 @@ void BridgeWatermark::apply_marker(Time marker_time) {
   // The clock has stepped back.
   if (watermark_ > clock_.get_wall_time()) watermark_.reset();
   if (const std::optional<Time> time = limit_marker_time(marker_time)) {
-    raise_watermark(*time - max_disorder_ - 1);
+    raise_watermark(limit_watermark_(*time - max_disorder_ - 1));
   }
   open_window_ = closed_window_ = std::nullopt;
   follow_time_ =
@@ -138,10 +138,10 @@ void BridgeWatermark::follow_timestamps(Time now) {
   close_window(clock_.get_wall_time());
   if (!watermark_ || !closed_window_) return;
   const Time limit = closed_window_->lowest_time - max_disorder_ - 1;
-  raise_watermark(std::min(limit, *watermark_ + kFollowSpeed * elapsed));
-  if (closed_window_->is_from_device) {
-    raise_watermark(limit - kMaxTimestampMargin);
-  }
+  Time watermark = std::min(limit, *watermark_ + kFollowSpeed * elapsed);
+  if (closed_window_->is_from_device)
+    watermark = std::max(watermark, limit - kMaxTimestampMargin);
+  raise_watermark(std::min(watermark, limit_watermark_(limit)));
 }
 
 }  // namespace twinwarp

@@ -1,7 +1,9 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 #include <optional>
+#include <utility>
 
 #include "base/clock.h"
 
@@ -15,12 +17,17 @@ namespace twinwarp {
 // no markers, so there the watermark trails the timestamps.
 class BridgeWatermark {
  public:
-  // `clock` must outlive this object. See BridgeOptions for the others.
+  // Lowers a watermark to wait for messages that have not reached the broker.
+  using Limiter = std::function<Time(Time watermark)>;
+
+  // `clock` must outlive this object. See BridgeOptions for the durations.
   BridgeWatermark(const Clock& clock, Duration max_disorder,
-                  Duration reconnect_grace)
+                  Duration reconnect_grace,
+                  Limiter limit_watermark = std::identity())
       : clock_(clock),
         max_disorder_(max_disorder),
-        reconnect_grace_(reconnect_grace) {}
+        reconnect_grace_(reconnect_grace),
+        limit_watermark_(std::move(limit_watermark)) {}
 
   // Call these when the bridge talks to the broker.
 
@@ -74,6 +81,7 @@ class BridgeWatermark {
   const Clock& clock_;
   Duration max_disorder_;
   Duration reconnect_grace_;
+  Limiter limit_watermark_;
   std::optional<Time> watermark_;
   std::optional<Time> sent_watermark_;
   Time first_valid_marker_time_ = kMaxTime;

@@ -52,71 +52,24 @@ plant::SensorDefinition parse_sensor(element entry,
   return sensor;
 }
 
-// The indexes of the result are those of `entries`.
-plant::NameHistory parse_former_names(element entries) {
-  plant::NameHistory history;
-  std::uint32_t index = 0;
-  for (const element entry : entries) {
-    if (simdjson::dom::array names; !entry["former_names"].get(names)) {
-      for (const element former : names) {
-        history.add_former_name(index, read_revision(former["last_revision"]),
-                                std::string(former["name"]));
-      }
-    }
-    ++index;
-  }
-  return history;
-}
-
-// Returns the index in `catalog` for each name of `entries` that has one. A
-// renamed sensor keeps its index, unless either name passes between two
-// sensors: then the name keeps it, like the series that has this name.
-absl::flat_hash_map<std::string, SensorIndex> map_sensor_indexes(
-    element entries, std::uint32_t revision, const plant::NameHistory& history,
-    const plant::PlantDefinition& catalog) {
-  plant::NameTable names;
-  for (const element entry : entries) names.append_name(entry["name"]);
-  absl::flat_hash_map<std::string, SensorIndex> indexes;
-  for (SensorIndex index = 0; index < catalog.sensors.size(); ++index) {
-    std::string_view name = catalog.sensors[index].name;
-    if (catalog.sensors[index].is_removed) {
-      indexes.emplace(name, index);
-      continue;
-    }
-    // A restore can return to an earlier revision.
-    const auto entry_index =
-        revision > catalog.revision
-            ? history.find_index(names, name, catalog.revision)
-            : names.find_index(catalog.sensor_history.get_name(
-                  catalog.sensor_names, index, revision));
-    if (entry_index && !names.find_index(name) &&
-        !catalog.sensor_names.find_index(names.get_name(*entry_index))) {
-      name = names.get_name(*entry_index);
-    }
-    indexes[std::string(name)] = index;
-  }
-  return indexes;
-}
-
-void replace_sensors(element entries, std::uint32_t revision,
-                     bool keeps_history, plant::PlantDefinition& catalog) {
-  const plant::NameHistory history = parse_former_names(entries);
-  const auto indexes = map_sensor_indexes(entries, revision, history, catalog);
+void replace_sensors(element entries, bool keeps_history,
+                     plant::PlantDefinition& catalog) {
   if (!keeps_history) catalog.sensor_history = {};
   auto sensors = catalog.sensors;
   for (plant::SensorDefinition& sensor : sensors) sensor.is_removed = true;
-  std::uint32_t entry_index = 0;
+  plant::SensorDefinition removed_sensor{.object = 0, .name = ""};
+  removed_sensor.is_removed = true;
   for (const element entry : entries) {
-    const plant::SensorDefinition sensor = parse_sensor(entry, catalog);
-    const auto found = indexes.find(std::string(sensor.name));
-    const SensorIndex index =
-        found == indexes.end() ? sensors.size() : found->second;
-    (found == indexes.end() ? sensors.emplace_back() : sensors[index]) = sensor;
-    if (keeps_history) continue;
-    for (const auto& [name, last_revision] :
-         history.list_former_names(entry_index++)) {
-      catalog.sensor_history.add_former_name(index, last_revision,
-                                             std::string(name));
+    const SensorIndex index = entry["index"].get_uint64();
+    if (index >= sensors.size())
+      sensors.resize(std::size_t{index} + 1, removed_sensor);
+    sensors[index] = parse_sensor(entry, catalog);
+    simdjson::dom::array former_names;
+    if (keeps_history || entry["former_names"].get(former_names)) continue;
+    for (const element former : former_names) {
+      catalog.sensor_history.add_former_name(
+          index, read_revision(former["last_revision"]),
+          std::string(former["name"]));
     }
   }
   const auto get_visible_name = [](const auto& list, SensorIndex index) {
@@ -151,8 +104,7 @@ absl::Status add_sensors(const std::string& body,
   simdjson::dom::parser parser;
   const element document = parser.parse(body);
   const std::uint32_t revision = read_revision(document["revision"]);
-  replace_sensors(document["sensors"], revision, switch_time.has_value(),
-                  catalog);
+  replace_sensors(document["sensors"], switch_time.has_value(), catalog);
   catalog.revision = revision;
   if (switch_time) {
     catalog.revision_end_times.push_back(*switch_time);

@@ -23,12 +23,15 @@ class RenamedSensorTest : public testing::Test {
     add_revision({{"weld.a"}}, std::nullopt);
   }
 
-  // Each of `sensors` has the sensor's name in each revision so far.
+  // Each of `sensors` has the sensor's name in each revision so far, or
+  // none if it is removed.
   void add_revision(const std::vector<Names>& sensors,
                     std::optional<Time> switch_time) {
-    nlohmann::json document = {{"revision", sensors[0].size() - 1}};
+    nlohmann::json document = {{"revision", sensors.back().size() - 1}};
     for (const Names& names : sensors) {
+      if (names.empty()) continue;
       nlohmann::json entry = {{"name", names.back()},
+                              {"index", &names - sensors.data()},
                               {"object", "weld"},
                               {"kind", "analog"},
                               {"lp", 0}};
@@ -123,18 +126,40 @@ TEST_F(RenamedSensorTest, WillFollowsARestoreThatUndoesTheRename) {
   EXPECT_THAT(decode_will("p/weld/status"), ElementsAre("weld.a"));
 }
 
-TEST_F(RenamedSensorTest, WillKeepsANameThatPassesToAnotherSensor) {
+TEST_F(RenamedSensorTest, WillAndUnitFollowSensorsThatExchangeNames) {
   add_revision({{"weld.a"}, {"seal.a"}}, std::nullopt);
-  decode_value("p/weld/a");
+  decode_value("p/weld/a", "1 kA");
   add_revision({{"weld.a", "seal.a"}, {"seal.a", "weld.a"}}, now);
-  EXPECT_THAT(decode_will("p/weld/status"), ElementsAre("weld.a"));
+  EXPECT_THAT(decode_will("p/weld/status"), ElementsAre("seal.a"));
+  EXPECT_THAT(decode_value("p/weld/a", "1 bar"), ElementsAre("weld.a"));
+}
+
+TEST_F(RenamedSensorTest, SavedStateFollowsSensorsThatExchangeNames) {
+  decode_value("p/weld/a");
+  pb::MqttState state;
+  decoder->export_state(/*exports_all=*/true, state);
+  add_revision({{"weld.a", "seal.a"}, {"seal.a", "weld.a"}}, std::nullopt);
+  decoder.emplace(catalog, options).import_state(state);
+  EXPECT_THAT(decode_will("p/weld/status"), ElementsAre("seal.a"));
+}
+
+TEST_F(RenamedSensorTest, SavedStateWithoutAValidIndexFollowsTheName) {
+  decode_value("p/weld/a");
+  pb::MqttState state;
+  decoder->export_state(/*exports_all=*/true, state);
+  add_revision({{"seal.a"}, {"weld.a"}}, std::nullopt);
+  for (const bool has_index : {true, false}) {
+    if (!has_index) state.mutable_sensors(0)->clear_index();
+    decoder.emplace(catalog, options).import_state(state);
+    EXPECT_THAT(decode_will("p/weld/status"), ElementsAre("weld.a"));
+  }
 }
 
 TEST_F(RenamedSensorTest, SensorMayTakeTheNameOfARemovedOne) {
   add_revision({{"weld.a"}, {"seal.a"}}, std::nullopt);
   decode_value("p/seal/a");
-  add_revision({{"seal.a", "seal.b"}}, now);
-  add_revision({{"seal.a", "seal.b", "weld.a"}}, now + 1);
+  add_revision({{}, {"seal.a", "seal.b"}}, now);
+  add_revision({{}, {"seal.a", "seal.b", "weld.a"}}, now + 1);
   EXPECT_THAT(decode_will("p/seal/status"), ElementsAre("weld.a"));
 }
 

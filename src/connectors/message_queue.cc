@@ -1,7 +1,6 @@
 #include "connectors/message_queue.h"
 
 #include <algorithm>
-#include <set>
 #include <utility>
 
 namespace twinwarp {
@@ -12,7 +11,6 @@ constexpr std::size_t kMaxQueuedBytes = 64 << 20;
 constexpr Duration kMaxArrivalLead = kSecond;
 // Redeliveries have ended if none arrives for this long.
 constexpr Duration kRedeliveryTimeout = 200 * kMillisecond;
-constexpr Duration kMinSpreadDuration = kSecond;
 
 std::size_t count_entry_bytes(const MessageQueue::Entry& entry) {
   return sizeof(entry) + entry.message.topic.size() +
@@ -42,46 +40,9 @@ std::optional<MessageQueue::Entry> MessageQueue::pop_entry(
   }
   Entry entry = std::move(entries_.front());
   entries_.pop_front();
-  popped_time_ = entry.arrival_time;
   byte_count_ -= count_entry_bytes(entry);
   if (is_blocking_entry(entry)) --blocking_count_;
   return entry;
-}
-
-void MessageQueue::spread_backlog(Time commit_point) {
-  const auto start =
-      std::find_if(entries_.rbegin(), entries_.rend(), [](const Entry& entry) {
-        return entry.is_session_resumed.has_value() || entry.is_pause_end;
-      });
-  if (start == entries_.rend()) return;
-  const auto first = start.base() - 1;
-  const Time end_time = first->arrival_time;
-  const Time begin_time = first == entries_.begin()
-                              ? popped_time_.value_or(end_time)
-                              : (first - 1)->arrival_time;
-  if (begin_time <= commit_point || end_time - begin_time < kMinSpreadDuration)
-    return;
-  std::set<std::pair<std::size_t, std::uint32_t>> contents;
-  auto last = first;
-  bool has_equal_messages = false;
-  while (last + 1 != entries_.end() &&
-         ((last + 1)->message.was_queued || (last + 1)->follows_pause)) {
-    const ReceivedMessage& message = (++last)->message;
-    if (last->is_marker) continue;
-    has_equal_messages |=
-        !contents
-             .emplace(compute_content_hash(message), message.subscription_id)
-             .second;
-  }
-  const std::ptrdiff_t count = last - first;
-  if (!has_equal_messages) return;
-  first->arrival_time = begin_time + 1;
-  // Half an interval separates them from the messages around the wait.
-  const Duration interval = (end_time - first->arrival_time) / count;
-  for (std::ptrdiff_t index = 1; index <= count; ++index) {
-    first[index].arrival_time =
-        first->arrival_time + interval * index - interval / 2;
-  }
 }
 
 std::vector<std::size_t> MessageQueue::list_renumbered_hashes() const {

@@ -19,18 +19,14 @@ class MessageQueue {
     bool is_marker = false;
     // Set for a marker that the watermark may follow.
     std::optional<Time> marker_time;
-    // Whether the entry is the end of a pause of the bridge instead of a
-    // message.
-    bool is_pause_end = false;
-    // Whether the message arrived during that pause.
-    bool follows_pause = false;
+    // As in MqttDecoder::Times.
+    bool is_backlog = false;
     Time arrival_time = 0;
     Time monotonic_time = 0;
   };
 
-  // `clock` must outlive this object. `last_arrival_time` is of an earlier run.
-  MessageQueue(const Clock& clock, std::optional<Time> last_arrival_time)
-      : clock_(clock), popped_time_(last_arrival_time) {}
+  // `clock` must outlive this object.
+  explicit MessageQueue(const Clock& clock) : clock_(clock) {}
 
   // Sets the last two fields of `entry`.
   void push_entry(Entry entry);
@@ -38,11 +34,6 @@ class MessageQueue {
   // Returns the first entry if it arrived by `monotonic_time`, or if the queue
   // is full. The start of a connection waits for its renumbered redeliveries.
   std::optional<Entry> pop_entry(Time monotonic_time);
-
-  // Spreads the messages that waited for the last connection or pause
-  // evenly over that wait, if two of them are equal: at nearly one time, those
-  // would count as one event. Does nothing if the wait began by `commit_point`.
-  void spread_backlog(Time commit_point);
 
   // Returns the content hashes of the redeliveries at the front whose packet
   // IDs count from 1.
@@ -59,7 +50,6 @@ class MessageQueue {
   bool awaits_redeliveries() const;
 
   const Clock& clock_;
-  std::optional<Time> popped_time_;
   std::deque<Entry> entries_;
   std::size_t byte_count_ = 0;
   std::size_t blocking_count_ = 0;

@@ -7,41 +7,9 @@
 namespace twinwarp {
 namespace {
 
-// Returns how many whole seconds before the end of a wait of 6 s each of
-// `payloads` counts as arrived.
-std::vector<Duration> compute_backlog_ages(
-    const std::vector<std::string>& payloads, Duration commit_lag) {
-  const ManualClock clock;
-  MessageQueue queue(clock, clock.now - 6 * kSecond - 1);
-  queue.push_entry({.is_session_resumed = true});
-  for (const std::string& payload : payloads) {
-    ReceivedMessage message{{"p/done", payload, 1}};
-    message.was_queued = true;
-    queue.push_entry({message});
-  }
-  queue.spread_backlog(clock.now - commit_lag);
-  queue.pop_entry(kMaxTime);
-  std::vector<Duration> ages;
-  while (const auto entry = queue.pop_entry(kMaxTime)) {
-    ages.push_back((clock.now - entry->arrival_time) / kSecond);
-  }
-  return ages;
-}
-
-TEST(MessageQueueTest, SpreadsOnlyAnUncommittedBacklogWithEqualMessages) {
-  using testing::ElementsAre;
-
-  EXPECT_THAT(compute_backlog_ages({"1", "1", "1"}, kMinute),
-              ElementsAre(5, 3, 1));
-  EXPECT_THAT(compute_backlog_ages({"1", "2", "3"}, kMinute),
-              ElementsAre(0, 0, 0));
-  EXPECT_THAT(compute_backlog_ages({"1", "1", "1"}, kSecond),
-              ElementsAre(0, 0, 0));
-}
-
 TEST(MessageQueueTest, ArrivalTimesFollowOnlyALargeStepBack) {
   ManualClock clock;
-  MessageQueue queue(clock, std::nullopt);
+  MessageQueue queue(clock);
   clock.wall_offset = kHour;
   const Time first_time = queue.take_front_time();
 
@@ -53,7 +21,7 @@ TEST(MessageQueueTest, ArrivalTimesFollowOnlyALargeStepBack) {
 
 TEST(MessageQueueTest, ConnectionStartWaitsForRenumberedRedeliveries) {
   ManualClock clock;
-  MessageQueue queue(clock, std::nullopt);
+  MessageQueue queue(clock);
   queue.push_entry({.is_session_resumed = true});
   for (const std::uint16_t packet_id : {1, 2}) {
     ReceivedMessage message{{"p/done", "1", packet_id}};

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 
+#include "absl/strings/numbers.h"
 #include "formats/mqtt/mqtt_reading.h"
 #include "plant/definition/sensors.h"
 
@@ -23,15 +24,6 @@ bool is_bridge_topic(const std::string& topic) {
          (topic.ends_with("/marker") || topic.ends_with("/refusals"));
 }
 
-// The state is saved before its readings are sent, so the cluster may lack
-// those after `watermark`. That is 0 if the bridge has never held.
-bool has_undecided_bad_quality(const pb::MqttSensorState& sensor,
-                               Time watermark) {
-  const pb::MqttReading& reading = sensor.newest_reading();
-  return watermark != 0 && reading.time() > watermark &&
-         reading.value_case() == pb::MqttReading::VALUE_NOT_SET;
-}
-
 MqttDecoder::Result create_copy_result() {
   MqttDecoder::Result result;
   result.batch.ignored.add_count("copy for an overlapping --topic");
@@ -39,6 +31,19 @@ MqttDecoder::Result create_copy_result() {
 }
 
 }  // namespace
+
+std::string get_marker_topic(const BridgeOptions& options) {
+  return "twinwarp/" + options.source + "/marker";
+}
+
+std::optional<Time> parse_marker_time(const BridgeOptions& options,
+                                      const MqttMessage& message) {
+  Time time = 0;
+  const bool is_marker = is_bridge_topic(message.topic) &&
+                         message.topic == get_marker_topic(options) &&
+                         absl::SimpleAtoi(message.payload, &time);
+  return is_marker ? std::optional(time) : std::nullopt;
+}
 
 MessageReader::MessageReader(const BridgeOptions& options,
                              const plant::PlantDefinition& plant)
@@ -55,10 +60,6 @@ MessageReader::MessageReader(const BridgeOptions& options,
     if (!matches_any_filter(options.broker.topic_filters, sensor.topic())) {
       sensor.clear_topic();
       sensor.set_is_dead(true);
-    } else if (options.is_holding &&
-               has_undecided_bad_quality(sensor, state.watermark())) {
-      // start_connection then repeats the bad quality.
-      sensor.set_is_dead(false);
     }
   }
   decoder_.import_state(state);
@@ -87,14 +88,20 @@ MqttDecoder::Result MessageReader::start_connection(
 
 MqttDecoder::Result MessageReader::read_message(const ReceivedMessage& message,
                                                 MqttDecoder::Times times) {
-  if (const pb::MqttArrival* const first = arrivals_.match_message(message)) {
-    return decode_redelivery(message, *first);
+  if (const ArrivalLog::Match match = arrivals_.match_message(message);
+      match.first_delivery != nullptr) {
+    return decode_redelivery(message, match);
   }
   pb::MqttArrival* const arrival =
       message.packet_id == 0
           ? nullptr
           : &arrivals_.add_message(message, times.arrival_time);
-  if (is_bridge_topic(message.topic)) return {};
+  if (is_bridge_topic(message.topic)) {
+    if (arrival != nullptr)
+      arrival->set_marker_time(
+          parse_marker_time(options_, message).value_or(0));
+    return {};
+  }
   const std::size_t topic_hash = std::hash<std::string>()(message.topic);
   const bool is_copy = copies_.is_copy(
       topic_hash, compute_content_hash(message), message.subscription_id);
@@ -152,11 +159,23 @@ MqttDecoder::Result MessageReader::decode_message(
 }
 
 MqttDecoder::Result MessageReader::decode_redelivery(
-    const ReceivedMessage& message, const pb::MqttArrival& first) {
+    const ReceivedMessage& message, ArrivalLog::Match match) {
+  const pb::MqttArrival& first = *match.first_delivery;
   if (first.is_copy()) return create_copy_result();
   MqttDecoder::Result result;
   if (is_json_topic(message.topic)) {
     result = decoder_.decode_redelivery(message, first.arrival_time());
+  }
+  const auto has_arrival_time = [&](const ReadingBatch::Entry& entry) {
+    return entry.reading.time == first.arrival_time();
+  };
+  if (match.is_ambiguous &&
+      std::ranges::any_of(result.batch.entries, has_arrival_time)) {
+    // The first delivery's readings are sent again, as they may be undecided.
+    result.conflict = fmt::format(
+        "the message has no timestamp, and may be a redelivery of the equal "
+        "one that arrived at {}; add a time to the payload",
+        format_time(first.arrival_time()));
   }
   if (!first.readings().empty()) result.batch.entries.clear();
   auto readings = first.readings();

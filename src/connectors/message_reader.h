@@ -9,6 +9,12 @@
 
 namespace twinwarp {
 
+// See BridgeWatermark.
+std::string get_marker_topic(const BridgeOptions& options);
+// Returns nothing unless `message` is one of this bridge's markers.
+std::optional<Time> parse_marker_time(const BridgeOptions& options,
+                                      const MqttMessage& message);
+
 // Turns the broker's deliveries into readings. Each message yields the same
 // readings as without copies, redeliveries, reconnects and restarts.
 class MessageReader {
@@ -51,7 +57,7 @@ class MessageReader {
   MqttDecoder::Result decode_message(const ReceivedMessage& message,
                                      MqttDecoder::Times times);
   MqttDecoder::Result decode_redelivery(const ReceivedMessage& message,
-                                        const pb::MqttArrival& first);
+                                        ArrivalLog::Match match);
   bool is_json_topic(const std::string& topic) const;
   void record_readings(const ReceivedMessage& message,
                        const ReadingBatch& batch, pb::MqttArrival& arrival);

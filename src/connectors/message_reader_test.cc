@@ -2,12 +2,12 @@
 
 #include <gmock/gmock.h>
 #include <google/protobuf/text_format.h>
-#include <gtest/gtest-spi.h>
 #include <unistd.h>
 
 #include <random>
 
 #include "formats/test_plant.h"
+#include "kernel/queued_sequence.h"
 
 namespace twinwarp {
 namespace {
@@ -59,15 +59,30 @@ class MessageReaderTest : public testing::Test {
 
   // Returns the readings, the refusals and the commands' topics.
   Lines finish_batch(const MqttDecoder::Result& result) {
-    Lines lines = format_batch(result.batch);
+    Lines lines = send_batch(result.batch);
+    if (result.conflict) lines.push_back("conflict: " + *result.conflict);
     for (const MqttMessage& command : result.commands)
       lines.push_back(command.topic);
     const MqttDecoder::Times times = take_times();
     std::ranges::copy(
-        format_batch(reader->finish_batch(times.arrival_time, times).batch),
+        send_batch(reader->finish_batch(times.arrival_time, times).batch),
         std::back_inserter(lines));
     EXPECT_TRUE(reader->save_state(std::nullopt).ok());
     return lines;
+  }
+
+  Lines send_batch(const ReadingBatch& batch) {
+    for (const ReadingBatch::Entry& entry : batch.entries) {
+      if (is_cluster_available)
+        reader->get_decoder().get_tracker().record_decision(entry.reading);
+    }
+    return format_batch(batch);
+  }
+
+  // Matches a duplicate of the first completion, and one refusal.
+  static auto create_conflict_matcher() {
+    return ElementsAre("done@10000=1",
+                       HasSubstr("conflict: the message has no timestamp"));
   }
 
   MqttDecoder::Times take_times() { return {5 * kSecond, ++now}; }
@@ -75,6 +90,7 @@ class MessageReaderTest : public testing::Test {
   BridgeOptions options;
   std::optional<MessageReader> reader;
   std::uint16_t last_packet_id = 0;
+  bool is_cluster_available = true;
   Time now = 10 * kSecond;
 };
 
@@ -132,13 +148,12 @@ TEST_F(MessageReaderTest, RecognizesWhatACrashedBrokerHadQueued) {
   now += kSecond;
   reconnect_bridge();
 
-  EXPECT_THAT(deliver_message(queued), ElementsAre("done@10000=1"));
+  EXPECT_THAT(deliver_message(queued), create_conflict_matcher());
   // The broker gives the IDs since its last save to new messages.
   EXPECT_THAT(deliver_message(live), ElementsAre("done@11000=1"));
 }
 
-// Known issue: Equal MQTT messages without a time can count as one.
-TEST_F(MessageReaderTest, NewMessageWithTheIdOfAFormerlyQueuedOneIsNew) {
+TEST_F(MessageReaderTest, MessageWithTheIdOfAFormerlyQueuedOneIsAConflict) {
   publish_message("twinwarp/mqtt/marker", "1");
   ReceivedMessage message = create_message("p/done", "1");
   message.was_queued = true;
@@ -149,8 +164,7 @@ TEST_F(MessageReaderTest, NewMessageWithTheIdOfAFormerlyQueuedOneIsNew) {
   reconnect_bridge();
   --last_packet_id;
 
-  const Lines second = publish_message("p/done", "1");
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(second, first), "second");
+  EXPECT_THAT(publish_message("p/done", "1"), create_conflict_matcher());
 }
 
 TEST_F(MessageReaderTest, RenumberedMessagesAreNew) {
@@ -198,7 +212,8 @@ TEST_F(MessageReaderTest, RestartReportsTheGapInMessagesWithQos0) {
   EXPECT_THAT(restart_bridge(), ElementsAre("spBv1.0/g/NCMD/n"));
 }
 
-TEST_F(MessageReaderTest, RestartRepeatsBadQualityAfterTheSavedWatermark) {
+TEST_F(MessageReaderTest, RestartRepeatsUndecidedBadQuality) {
+  is_cluster_available = false;
   const auto deliver_payload = [this](const char* topic, const char* text) {
     pb::SparkplugPayload payload;
     EXPECT_TRUE(google::protobuf::TextFormat::ParseFromString(text, &payload));
@@ -211,14 +226,13 @@ TEST_F(MessageReaderTest, RestartRepeatsBadQualityAfterTheSavedWatermark) {
   EXPECT_THAT(deliver_payload("spBv1.0/g/DDEATH/n/d", "timestamp: 7000 seq: 2"),
               ElementsAre("a@7000=null"));
   deliver_message({{"p/weld.b", R"({"time": 7, "value": 1})"}});
-  ASSERT_TRUE(reader->save_state(7 * kSecond - 1).ok());
 
   for (int restart_count = 0; restart_count < 2; ++restart_count) {
-    EXPECT_THAT(
-        restart_bridge(),
-        ElementsAre("a@7000=null", "weld.b@7000#1=null", "spBv1.0/g/NCMD/n"));
+    is_cluster_available = restart_count == 1;
+    EXPECT_THAT(restart_bridge(),
+                testing::UnorderedElementsAre(
+                    "a@7000=null", "weld.b@7000#1=null", "spBv1.0/g/NCMD/n"));
   }
-  ASSERT_TRUE(reader->save_state(7 * kSecond).ok());
   EXPECT_THAT(restart_bridge(), ElementsAre("spBv1.0/g/NCMD/n"));
 }
 
@@ -246,11 +260,12 @@ TEST_F(MessageReaderTest, ReadsTheRecordsBeforeATruncatedOne) {
 }
 
 TEST_F(MessageReaderTest, ReadsAStateFileOfFormat1) {
+  last_packet_id = 1;
   const ReceivedMessage message = create_message("p/done", "1");
   const std::size_t hash =
       std::hash<std::string>()(std::string("p/done") + '\0' + "1");
   ASSERT_TRUE(write_file_durably(options.state_file,
-                                 fmt::format("1 {} 7000000000\n", hash))
+                                 fmt::format("2 {} 7000000000\n", hash))
                   .ok());
   restart_bridge();
 
@@ -277,8 +292,7 @@ TEST_F(MessageReaderTest, RenumberedRedeliveriesKeepTheirTimes) {
   EXPECT_THAT(redeliver_message(messages[2]), ElementsAre("done@13000=1"));
 }
 
-// Known issue: Equal MQTT messages without a time can count as one.
-TEST_F(MessageReaderTest, RenumberedRedeliveryOfALostMessageIsNew) {
+TEST_F(MessageReaderTest, RenumberedRedeliveryWithoutAMarkerIsAConflict) {
   ASSERT_THAT(publish_message("p/done", "1"), ElementsAre("done@10000=1"));
   now += kSecond;
   // The broker gets that PUBACK, and this message is lost with the connection.
@@ -287,13 +301,10 @@ TEST_F(MessageReaderTest, RenumberedRedeliveryOfALostMessageIsNew) {
   finish_batch(reader->start_connection(true, take_times(), hashes));
   lost.packet_id = 1;
 
-  const Lines lines = redeliver_message(lost);
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(lines, ElementsAre("done@11000=1")),
-                          "done@10000=1");
+  EXPECT_THAT(redeliver_message(lost), create_conflict_matcher());
 }
 
-// Known issue: Equal MQTT messages without a time can count as one.
-TEST_F(MessageReaderTest, StalledRenumberedRedeliveryKeepsItsTime) {
+TEST_F(MessageReaderTest, StalledRenumberedRedeliveryIsAConflict) {
   publish_message("twinwarp/mqtt/marker", "1");
   ReceivedMessage message = create_message("p/done", "1");
   ASSERT_THAT(deliver_message(message), ElementsAre("done@10000=1"));
@@ -302,9 +313,40 @@ TEST_F(MessageReaderTest, StalledRenumberedRedeliveryKeepsItsTime) {
   reconnect_bridge();
   message.packet_id = 1;
 
-  const Lines lines = redeliver_message(message);
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(lines, ElementsAre("done@10000=1")),
-                          "done@11000=1");
+  EXPECT_THAT(redeliver_message(message), create_conflict_matcher());
+}
+
+TEST_F(MessageReaderTest, MarkerProvesThatARenumberedRedeliveryIsNew) {
+  const ReceivedMessage message = create_message("p/done", "1");
+  deliver_message(message);
+  publish_message("twinwarp/mqtt/marker", std::to_string(now));
+  now += kSecond;
+  reconnect_bridge();
+
+  EXPECT_THAT(redeliver_message(message), ElementsAre("done@11000=1"));
+}
+
+TEST_F(MessageReaderTest, MarksTheEventsOfABacklogAndTheNextOne) {
+  const auto read_sequence = [this](bool is_backlog) {
+    return reader
+        ->read_message(create_message("p/done", "1"),
+                       {5 * kSecond, ++now, is_backlog})
+        .batch.entries.at(0)
+        .reading.sequence;
+  };
+
+  EXPECT_EQ(read_sequence(false), 0);
+  EXPECT_EQ(read_sequence(true), kQueuedEventSequence);
+  EXPECT_EQ(read_sequence(false), kQueuedEventSequence);
+  EXPECT_EQ(read_sequence(false), 0);
+}
+
+TEST_F(MessageReaderTest, WillFollowsAValueWithinALargeMaxAhead) {
+  reader->get_decoder().get_tracker().set_max_ahead(kHour);
+  publish_message("p/seal/count", R"({"time": 600, "value": 3})");
+
+  EXPECT_THAT(publish_message("p/seal/status", "offline"),
+              ElementsAre("seal.count@600000#1=null"));
 }
 
 TEST_F(MessageReaderTest, CrashedBrokersQueueMayStartAtPacketId1) {
@@ -315,7 +357,7 @@ TEST_F(MessageReaderTest, CrashedBrokersQueueMayStartAtPacketId1) {
   now += kSecond;
   restart_bridge();
 
-  EXPECT_THAT(deliver_message(queued), ElementsAre("done@10000=1"));
+  EXPECT_THAT(deliver_message(queued), create_conflict_matcher());
 }
 
 }  // namespace

@@ -4,17 +4,17 @@
 
 #include <boost/asio/signal_set.hpp>
 #include <csignal>
-#include <map>
 
-#include "absl/strings/numbers.h"
 #include "base/system_clock.h"
 #include "client/blocking_retry.h"
+#include "cluster/settings.h"
 #include "connectors/bridge_watermark.h"
 #include "connectors/cluster_plant.h"
 #include "connectors/message_queue.h"
 #include "connectors/message_reader.h"
+#include "connectors/outbound_publisher.h"
 #include "connectors/pending_readings.h"
-#include "connectors/refusal_publisher.h"
+#include "connectors/publisher_table.h"
 #include "connectors/series_claimer.h"
 #include "plant/definition/sensors.h"
 
@@ -36,7 +36,7 @@ constexpr std::size_t kMaxDecodeBatchSize = 20000;
 constexpr std::size_t kMaxBufferedReadingCount = 5'000'000;
 constexpr RetryPolicy kReconnectPolicy{.initial_delay = 50 * kMillisecond,
                                        .max_delay = 200 * kMillisecond};
-constexpr Duration kLogInterval = 5 * kSecond;
+constexpr Duration kLimitsPollInterval = 5 * kSecond;
 constexpr Duration kCountsInterval = kMinute;
 
 // Returns kMaxTime unless `body` is a response to GET /v1/commit.
@@ -55,21 +55,19 @@ class MqttBridge {
              WriteStatistics& statistics)
       : options_(options),
         statistics_(statistics),
-        topic_prefix_("twinwarp/" + options.source),
         plant_(plant),
         reader_(options, plant),
         pending_({kMaxBufferedReadingCount,
                   std::bind_front(&MqttBridge::send_reading, this),
                   std::bind_front(&MqttBridge::report_drop, this)}),
         client_(io_context_, options.cluster),
-        revisions_(
-            io_context_, client_,
-            {plant.revision, "/v1/sensors?revision={}",
-             [this](const std::string& body) {
-               return update_plant(revisions_.get_switch_time(), body);
-             },
-             /*fetches_switch_times=*/true,
-             std::bind_front(&MqttBridge::update_plant, this, std::nullopt)}),
+        revisions_(io_context_, client_,
+                   {plant.revision, "/v1/sensors?revision={}",
+                    [this](const std::string& body) {
+                      return update_plant(revisions_.get_switch_time(), body);
+                    },
+                    /*fetches_switch_times=*/true,
+                    std::bind_front(&MqttBridge::reset_plant, this)}),
         writer_(client_, options.source,
                 [this](const WriteResult& result) { handle_result(result); }) {
     if (const auto saved = reader_.get_saved_watermark();
@@ -88,7 +86,8 @@ class MqttBridge {
       absl::Status status = run_session();
       if (status.ok()) break;
       if (!absl::IsUnavailable(status)) return status;
-      log_warning(std::string(status.message()));
+      warnings_.log_warning(std::string(status.message()));
+      detect_denied_markers();
       has_lost_broker_ = true;
       session_.reset();
       forward_messages();
@@ -105,6 +104,42 @@ class MqttBridge {
     absl::Status status = add_sensors(body, switch_time, plant_);
     client_.start_routing(list_sensor_lps(plant_));
     return status;
+  }
+
+  absl::Status reset_plant(const std::string& body) {
+    const plant::NameTable names = plant_.sensor_names;
+    const plant::NameHistory history = plant_.sensor_history;
+    const std::size_t sensor_count = plant_.sensors.size();
+    const std::uint32_t former_revision = plant_.revision;
+    TWINWARP_RETURN_IF_ERROR(update_plant(std::nullopt, body));
+    const std::uint32_t revision = std::min(former_revision, plant_.revision);
+    for (SensorIndex sensor = 0; sensor < sensor_count; ++sensor) {
+      if (!is_same_sensor(plant_, sensor,
+                          history.get_name(names, sensor, revision),
+                          revision)) {
+        reader_.get_decoder().release_sensor(sensor);
+      }
+    }
+    return absl::OkStatus();
+  }
+
+  void poll_limits() {
+    if (clock_.get_monotonic_time() < next_limits_time_) return;
+    next_limits_time_ = kMaxTime;
+    limits_request_ = client_.send_until_decided(
+        client_.choose_endpoint(), {.target = "/v1/status"},
+        [this](const absl::StatusOr<ClientResponse>& response) {
+          next_limits_time_ = clock_.get_monotonic_time() + kLimitsPollInterval;
+          has_polled_limits_ = true;
+          // The writer reports an error that no retry changes.
+          if (response.ok()) {
+            limits_ = parse_source_limits(response->body, options_.source)
+                          .value_or(limits_);
+          }
+          limits_.max_hold =
+              std::min(limits_.max_hold, options_.max_publisher_wait);
+          tracker_.set_max_ahead(limits_.max_ahead);
+        });
   }
 
   bool is_running() const { return !is_stopping_ && writer_.get_status().ok(); }
@@ -129,14 +164,14 @@ class MqttBridge {
     broker.topic_filters.insert(broker.topic_filters.end(),
                                 options_.will_filters.begin(),
                                 options_.will_filters.end());
-    broker.topic_filters.push_back(get_marker_topic());
+    broker.topic_filters.push_back(marker_topic_);
     for (const std::string& filter : options_.broker.topic_filters) {
       if (const auto wider_filter = widen_sparkplug_filter(filter)) {
         broker.optional_filters.push_back(*wider_filter);
       }
     }
     if (!delivers_copies_.ok()) {
-      delivers_copies_ = probe_delivers_copies(broker, get_marker_topic());
+      delivers_copies_ = probe_delivers_copies(broker, marker_topic_);
     }
     broker.uses_subscription_ids = delivers_copies_.value_or(false);
     return broker;
@@ -146,7 +181,6 @@ class MqttBridge {
     const MqttOptions broker = create_session_options();
     TWINWARP_ASSIGN_OR_RETURN(session_, MqttSession::connect_to_broker(broker));
     is_new_session_ = true;
-    last_read_time_.reset();
     for (bool was_subscribed = false; is_running();) {
       TWINWARP_RETURN_IF_ERROR(serve_broker());
       forward_messages();
@@ -170,19 +204,12 @@ class MqttBridge {
 
   void finish_run() {
     is_stopping_ = true;
-    awaits_backlog_ = false;
     stop_deadline_ = clock_.get_monotonic_time() + kBridgeStopTimeout;
     while (writer_.get_status().ok() &&
            clock_.get_monotonic_time() < stop_deadline_) {
       forward_messages();
       if (is_idle()) break;
       io_context_.run_one_for(kClusterPollTimeout);
-    }
-    const absl::Status status =
-        refusals_.publish_remaining_refusals(create_client_options());
-    if (!status.ok()) {
-      fmt::print(stderr, "mqtt-bridge: cannot publish the last refusals: {}\n",
-                 std::string(status.message()));
     }
     if (session_ && may_acknowledge()) session_->acknowledge_and_disconnect();
   }
@@ -206,96 +233,101 @@ class MqttBridge {
       start_connection();
     }
     if (!messages.empty()) watermark_.record_reception();
-    const bool follows_pause = detect_pause();
-    if (follows_pause) {
-      queue_.push_entry({.is_pause_end = true});
-      fetch_commit_point();
-      // The pause may have begun after the read. The next one repeats an error.
-      std::ranges::move(session_->receive_messages(0).value_or(
-                            std::vector<ReceivedMessage>()),
-                        std::back_inserter(messages));
+    detect_pause();
+    // The broker has sent all that it had when the read began.
+    const bool is_drained = messages.size() < MqttSession::kMaxBatchSize &&
+                            (messages.empty() || !messages.back().was_queued);
+    for (ReceivedMessage& message : messages) queue_message(std::move(message));
+    if (auto marker = std::exchange(unpublished_marker_, {});
+        marker && is_drained) {
+      watermark_.record_reception();
+      queue_message({*std::move(marker)});
     }
-    for (ReceivedMessage& message : messages)
-      queue_message(std::move(message), follows_pause);
     return absl::OkStatus();
   }
 
-  // Call this after each read. Returns whether its messages need spreading.
-  bool detect_pause() {
+  // Call this after each read.
+  void detect_pause() {
     const Time now = clock_.get_monotonic_time();
-    const Time last_time = last_read_time_.value_or(now);
-    if (session_->is_subscribed()) last_read_time_ = now;
-    return now - last_time > kMaxReadInterval && options_.is_holding &&
-           options_.format.uses_arrival_time && !awaits_backlog_;
+    if (now - std::exchange(last_read_time_, now) > kMaxReadInterval)
+      backlog_end_time_ = kMaxTime;
+  }
+
+  // The session publishes nothing else, and may be closed after each denial.
+  void detect_denied_markers() {
+    if (!session_ ||
+        !absl::IsPermissionDenied(session_->get_publish_status()) ||
+        std::exchange(are_markers_denied_, true)) {
+      return;
+    }
+    fmt::print(stderr,
+               "mqtt-bridge: the broker denies topic=\"{}\", so messages that "
+               "wait there may be late; allow it, and restart the bridge\n",
+               marker_topic_);
   }
 
   void start_connection() {
     // The broker may have restarted together with the bridge.
     const bool follows_outage = has_lost_broker_ || session_->is_resumed();
     watermark_.start_connection(follows_outage);
-    refusals_.start_connection();
+    backlog_end_time_ = kMaxTime;
     queue_.push_entry({.is_session_resumed = session_->is_resumed()});
     if (follows_outage && options_.is_holding) fetch_commit_point();
   }
 
   // A watermark at the commit point holds it through the reconnect grace.
   void fetch_commit_point() {
-    commit_point_.reset();
-    awaits_backlog_ = options_.format.uses_arrival_time;
     commit_request_ = client_.send_until_decided(
         client_.choose_endpoint(), {.target = "/v1/commit"},
         [this](const absl::StatusOr<ClientResponse>& response) {
-          commit_point_ =
-              response.ok() ? parse_commit_point(response->body) : kMaxTime;
-          watermark_.raise_watermark(*commit_point_);
+          if (response.ok())
+            watermark_.raise_watermark(parse_commit_point(response->body));
         });
   }
 
   // Returns the monotonic time up to which queued messages may be decoded.
-  Time prepare_decoding() {
-    if (awaits_backlog_ && commit_point_ &&
-        (!session_ || session_->is_subscribed())) {
-      awaits_backlog_ = false;
-      queue_.spread_backlog(*commit_point_);
-    }
+  Time get_decodable_time() const {
     // The report then counts their readings, even if the cluster is away.
     if (clock_.get_monotonic_time() > stop_deadline_ - kBridgeStopTimeout / 2)
       return kMaxTime;
     // Further claims would keep the watermark waiting.
-    return awaits_backlog_ || claimer_.has_deferred_readings()
+    return !has_polled_limits_ || claimer_.has_deferred_readings()
                ? kMinTime
                : revisions_.get_covered_time();
   }
 
-  void queue_message(ReceivedMessage message, bool follows_pause) {
-    MessageQueue::Entry entry{.message = std::move(message),
-                              .follows_pause = follows_pause};
-    entry.is_marker = entry.message.topic == get_marker_topic();
-    if (Time time = 0; entry.is_marker &&
-                       absl::SimpleAtoi(entry.message.payload, &time) &&
-                       watermark_.is_valid_marker(time)) {
-      entry.marker_time = time;
+  void queue_message(ReceivedMessage message) {
+    MessageQueue::Entry entry{.message = std::move(message)};
+    entry.is_marker = entry.message.topic == marker_topic_;
+    entry.is_backlog = backlog_end_time_ || entry.message.was_queued;
+    if (const auto time = parse_marker_time(options_, entry.message)) {
+      if (time >= backlog_end_time_) backlog_end_time_.reset();
+      if (options_.is_holding && watermark_.is_valid_marker(*time))
+        entry.marker_time = time;
     }
     queue_.push_entry(std::move(entry));
   }
 
-  // A lost connection is handled when the next batch is received.
   void publish_messages() {
-    absl::Status status;
-    for (const auto& [topic, payload] : std::exchange(commands_, {})) {
-      status.Update(session_->publish_message({topic, payload}, 0).status());
+    outbound_.flush_messages();
+    if (!options_.is_holding && !options_.format.uses_arrival_time) return;
+    const std::optional<Time> time = watermark_.take_due_marker();
+    if (!time) return;
+    if (backlog_end_time_ == kMaxTime) backlog_end_time_ = time;
+    MqttMessage marker{marker_topic_, std::to_string(*time)};
+    detect_denied_markers();
+    if (are_markers_denied_) {
+      unpublished_marker_ = std::move(marker);
+      return;
     }
-    status.Update(refusals_.publish_refusals(*session_));
-    if (const auto time =
-            options_.is_holding ? watermark_.take_due_marker() : std::nullopt) {
-      const MqttMessage marker{get_marker_topic(), std::to_string(*time)};
-      status.Update(session_->publish_message(marker, 1).status());
-    }
-    if (!status.ok()) log_warning(std::string(status.message()));
+    // A lost connection is handled when the next batch is received.
+    const absl::Status status = session_->publish_message(marker, 1).status();
+    if (!status.ok()) warnings_.log_warning(std::string(status.message()));
   }
 
   void forward_messages() {
-    const Time last_monotonic_time = prepare_decoding();
+    poll_limits();
+    const Time last_monotonic_time = get_decodable_time();
     bool has_qos_1 = false;
     for (std::size_t count = 0; count < kMaxDecodeBatchSize; ++count) {
       const auto entry = queue_.pop_entry(last_monotonic_time);
@@ -323,8 +355,8 @@ class MqttBridge {
   }
 
   void decode_entry(const MessageQueue::Entry& entry) {
-    if (entry.is_pause_end) return;
     MqttDecoder::Times times = get_decoder_times(entry.arrival_time);
+    times.is_backlog = entry.is_backlog;
     if (entry.is_session_resumed) {
       // After a crash the cluster may have a newer watermark than the state
       // file. The arrival of its marker was saved before it was sent.
@@ -342,6 +374,10 @@ class MqttBridge {
         reader_.read_message(entry.message, times);
     const bool has_qos_1 = entry.message.packet_id != 0;
     add_result(result, entry.message.topic, has_qos_1);
+    if (options_.is_holding) {
+      publishers_.record_message(entry.message.topic, result.batch.entries,
+                                 entry.arrival_time, times.earliest_time);
+    }
     if (entry.marker_time) watermark_.apply_marker(*entry.marker_time);
     Time newest_time = kMinTime;
     for (const ReadingBatch::Entry& added : result.batch.entries) {
@@ -362,7 +398,7 @@ class MqttBridge {
     const absl::Status status =
         reader_.save_state(writer_.get_decided_watermark());
     if (status.ok()) return;
-    next_save_time_ = now + kLogInterval;
+    next_save_time_ = now + WarningLog::kInterval;
     fmt::print(stderr, "mqtt-bridge: --state-file: {}\n",
                std::string(status.message()));
   }
@@ -391,9 +427,27 @@ class MqttBridge {
       statistics_.add_refusal(code, refusal.message);
       add_refusal(topic, code, refusal.message);
     }
-    for (const MqttMessage& command : result.commands) {
-      commands_[command.topic] = command.payload;
+    if (result.conflict) {
+      ++statistics_.sent_count;
+      statistics_.add_refusal("conflict", *result.conflict);
+      add_refusal(topic, "conflict", *result.conflict);
     }
+    for (const MqttMessage& command : result.commands)
+      outbound_.add_command(command);
+  }
+
+  void record_decision(const NamedReading& reading) {
+    if (const auto sensor = plant::find_sensor(
+            plant_, reading.sensor, plant_.find_revision(reading.time))) {
+      tracker_.record_decision(
+          {reading.time, *sensor, reading.sequence, reading.value});
+    }
+  }
+
+  void remove_readings(std::span<const OutgoingReading> decided_readings) {
+    for (const OutgoingReading& decided : decided_readings)
+      record_decision(decided.reading);
+    pending_.remove_readings(decided_readings);
   }
 
   void send_reading(OutgoingReading reading) {
@@ -413,7 +467,7 @@ class MqttBridge {
       statistics_.add_refusal("unknown_sensor", message);
       add_refusal(pending_.get_topic(reading), "unknown_sensor", message);
     }
-    pending_.remove_readings(readings);
+    remove_readings(readings);
   }
 
   void report_drop(const std::string& topic, const NamedReading& reading,
@@ -425,6 +479,7 @@ class MqttBridge {
     ++statistics_.sent_count;
     statistics_.add_refusal("buffer_full", text);
     if (is_first) add_refusal(topic, "buffer_full", text);
+    record_decision(reading);
   }
 
   void handle_result(const WriteResult& result) {
@@ -435,11 +490,10 @@ class MqttBridge {
       if (refusal.code != "too_far_ahead") continue;
       if (const auto sensor =
               plant::find_sensor(plant_, refused.reading.sensor)) {
-        reader_.get_decoder().discard_future_time(*sensor,
-                                                  refused.reading.time);
+        tracker_.discard_future_time(*sensor, refused.reading.time);
       }
     }
-    pending_.remove_readings(result.readings);
+    remove_readings(result.readings);
     const Time now = clock_.get_monotonic_time();
     if (read_ahead_time_ && *read_ahead_time_ <= now) {
       read_ahead_time_ = now + kAcknowledgementTimeout;
@@ -448,16 +502,10 @@ class MqttBridge {
 
   void add_refusal(const std::string& topic, const std::string& code,
                    const std::string& text) {
-    log_warning(fmt::format("{} refused so far; topic={}: {}: {}",
-                            statistics_.refused_count, topic, code, text));
-    refusals_.add_refusal(topic, code, text);
-  }
-
-  void log_warning(const std::string& text) {
-    const Time now = clock_.get_monotonic_time();
-    if (now < next_log_time_) return;
-    next_log_time_ = now + kLogInterval;
-    fmt::print(stderr, "mqtt-bridge: {}\n", text);
+    warnings_.log_warning(fmt::format("{} refused so far; topic={}: {}: {}",
+                                      statistics_.refused_count, topic, code,
+                                      text));
+    outbound_.add_refusal(topic, code, text);
   }
 
   void log_counts() {
@@ -469,20 +517,27 @@ class MqttBridge {
                statistics_.ignored.get_total_count());
   }
 
-  std::string get_marker_topic() const { return topic_prefix_ + "/marker"; }
-
   const BridgeOptions& options_;
   WriteStatistics& statistics_;
-  std::string topic_prefix_;
+  const std::string marker_topic_ = get_marker_topic(options_);
   plant::PlantDefinition& plant_;
   absl::StatusOr<bool> delivers_copies_;
   SystemClock clock_;
   MessageReader reader_;
-  MessageQueue queue_{clock_, reader_.get_saved_arrival_time()};
+  SensorTracker& tracker_ = reader_.get_decoder().get_tracker();
+  MessageQueue queue_{clock_};
   PendingReadings pending_;
-  BridgeWatermark watermark_{clock_, options_.max_disorder,
-                             options_.reconnect_grace};
-  RefusalPublisher refusals_{topic_prefix_ + "/refusals"};
+  SourceLimits limits_{get_default_settings().max_hold(),
+                       get_default_settings().max_ahead()};
+  PublisherTable publishers_{
+      plant_, limits_, options_.max_disorder,
+      std::bind_front(&SensorTracker::is_dead, &tracker_)};
+  BridgeWatermark watermark_{
+      clock_, options_.max_disorder, options_.reconnect_grace,
+      std::bind_front(&PublisherTable::limit_watermark, &publishers_)};
+  OutboundPublisher outbound_{create_client_options(),
+                              "twinwarp/" + options_.source + "/refusals"};
+  WarningLog warnings_;
   boost::asio::io_context io_context_{1};
   boost::asio::signal_set signals_{io_context_, SIGINT, SIGTERM};
   ClusterClient client_;
@@ -497,20 +552,21 @@ class MqttBridge {
        std::bind_front(&MqttBridge::flush_readings, this)}};
   std::unique_ptr<MqttSession> session_;
   std::unique_ptr<PendingRequest> commit_request_;
-  // The payloads that are to be published, by topic.
-  std::map<std::string, std::string> commands_;
+  std::unique_ptr<PendingRequest> limits_request_;
+  // If markers are denied, this one follows the messages of the next read.
+  std::optional<MqttMessage> unpublished_marker_;
   // Set while a received message may not be acknowledged.
   std::optional<Time> read_ahead_time_;
-  // Absent until the session is subscribed.
-  std::optional<Time> last_read_time_;
-  // At the start of the connection or the end of a pause; kMaxTime after an
-  // error.
-  std::optional<Time> commit_point_;
-  bool awaits_backlog_ = false;
+  Time last_read_time_ = 0;
+  // The time of the first marker after a pause or a reconnect, until it
+  // returns; kMaxTime until it is published.
+  std::optional<Time> backlog_end_time_;
+  Time next_limits_time_ = kMinTime;
   Time next_save_time_ = kMinTime;
   Time stop_deadline_ = kMaxTime;
-  Time next_log_time_ = kMinTime;
   Time next_counts_time_ = clock_.get_monotonic_time() + kCountsInterval;
+  bool has_polled_limits_ = false;
+  bool are_markers_denied_ = false;
   bool is_new_session_ = false;
   bool has_lost_broker_ = false;
   bool is_stopping_ = false;

@@ -28,6 +28,8 @@ struct BridgeOptions {
   // How long the watermark waits after an outage of the broker, so that
   // publishers can reconnect and send what they have buffered.
   Duration reconnect_grace = 3 * kSecond;
+  // How long it waits for an overdue publisher, if that is less than max_hold.
+  Duration max_publisher_wait = 24 * kHour;
 };
 
 // Forwards messages to the cluster until SIGINT, SIGTERM or an error that no

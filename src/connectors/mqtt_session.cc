@@ -4,6 +4,7 @@
 #include <mosquitto.h>
 #include <mqtt_protocol.h>
 #include <openssl/ssl.h>
+#include <openssl/x509v3.h>
 #include <poll.h>
 #include <sys/socket.h>
 
@@ -26,22 +27,16 @@ namespace {
 
 constexpr int kKeepaliveSeconds = 30;
 constexpr std::uint32_t kSessionExpirySeconds = 24 * 3600;
-// The broker sends no more unacknowledged messages than this.
-constexpr int kMaxBatchSize = 10000;
 // How long a batch waits for further messages after its first.
 constexpr Duration kLingerDuration = 5 * kMillisecond;
 constexpr Duration kProbeTimeout = 3 * kSecond;
 constexpr Duration kBrokerConnectTimeout = 2 * kSecond;
 
 mosquitto* create_client(const MqttOptions& options, void* context) {
-  mosquitto_lib_init();
+  // The initialization is not thread-safe.
+  [[maybe_unused]] static const int kResult = mosquitto_lib_init();
   return mosquitto_new(options.client_id.c_str(),
                        /*clean_session=*/!options.is_persistent, context);
-}
-
-void destroy_client(mosquitto* client) {
-  mosquitto_destroy(client);
-  mosquitto_lib_cleanup();
 }
 
 // libmosquitto has no connect timeout. While packets are dropped, the kernel
@@ -64,6 +59,20 @@ bool is_connect_timing_out(const MqttOptions& options) {
              });
 }
 
+// Accepts a trusted certificate for the host that libmosquitto has set as the
+// server name.
+int verify_certificate(int is_trusted, X509_STORE_CTX* store) {
+  if (is_trusted == 0 || X509_STORE_CTX_get_error_depth(store) > 0)
+    return is_trusted;
+  const char* const host =
+      SSL_get_servername(static_cast<SSL*>(X509_STORE_CTX_get_ex_data(
+                             store, SSL_get_ex_data_X509_STORE_CTX_idx())),
+                         TLSEXT_NAMETYPE_host_name);
+  X509* const certificate = X509_STORE_CTX_get_current_cert(store);
+  return X509_check_ip_asc(certificate, host, 0) == 1 ||
+         X509_check_host(certificate, host, 0, 0, nullptr) == 1;
+}
+
 bool is_temporary_refusal(int reason) {
   return reason == MQTT_RC_SERVER_UNAVAILABLE ||
          reason == MQTT_RC_SERVER_BUSY || reason == MQTT_RC_QUOTA_EXCEEDED ||
@@ -75,7 +84,7 @@ bool is_temporary_refusal(int reason) {
 MqttSession::MqttSession(MqttOptions options)
     : options_(std::move(options)),
       filters_(options_.topic_filters),
-      client_(create_client(options_, this), destroy_client) {
+      client_(create_client(options_, this), mosquitto_destroy) {
   filters_.insert(filters_.end(), options_.optional_filters.begin(),
                   options_.optional_filters.end());
 }
@@ -111,10 +120,7 @@ absl::Status MqttSession::open_connection() {
     TWINWARP_RETURN_IF_ERROR(convert_result(mosquitto_username_pw_set(
         client, options_.username.c_str(), options_.password.c_str())));
   }
-  if (!options_.ca_file.empty()) {
-    TWINWARP_RETURN_IF_ERROR(convert_result(mosquitto_tls_set(
-        client, options_.ca_file.c_str(), nullptr, nullptr, nullptr, nullptr)));
-  }
+  if (!options_.ca_file.empty()) TWINWARP_RETURN_IF_ERROR(enable_tls());
   mosquitto_property* properties = nullptr;
   mosquitto_property_add_int32(
       &properties, MQTT_PROP_SESSION_EXPIRY_INTERVAL,
@@ -124,6 +130,26 @@ absl::Status MqttSession::open_connection() {
                                 kKeepaliveSeconds, nullptr, properties));
   mosquitto_property_free_all(&properties);
   return status;
+}
+
+// libmosquitto's own context does not trust an intermediate authority, and its
+// verification fails with any other context in version 2.0.11.
+absl::Status MqttSession::enable_tls() {
+  const std::unique_ptr<SSL_CTX, decltype(&SSL_CTX_free)> context(
+      SSL_CTX_new(TLS_client_method()), SSL_CTX_free);
+  if (SSL_CTX_load_verify_file(context.get(), options_.ca_file.c_str()) != 1) {
+    return absl::InvalidArgumentError(fmt::format(
+        "--broker-ca-file=\"{}\" is no readable PEM file with certificates",
+        options_.ca_file));
+  }
+  SSL_CTX_set_min_proto_version(context.get(), TLS1_2_VERSION);
+  SSL_CTX_set_verify(context.get(), SSL_VERIFY_PEER, verify_certificate);
+  X509_VERIFY_PARAM_set_flags(SSL_CTX_get0_param(context.get()),
+                              X509_V_FLAG_PARTIAL_CHAIN);
+  mosquitto_int_option(client_.get(), MOSQ_OPT_SSL_CTX_WITH_DEFAULTS, 0);
+  // libmosquitto keeps a reference.
+  return convert_result(
+      mosquitto_void_option(client_.get(), MOSQ_OPT_SSL_CTX, context.get()));
 }
 
 void MqttSession::set_callbacks() {
@@ -143,10 +169,11 @@ void MqttSession::set_callbacks() {
                         int /*count*/, const int* reasons) {
         static_cast<MqttSession*>(self)->handle_suback(*reasons);
       });
-  mosquitto_publish_callback_set(client_.get(), [](mosquitto* /*client*/,
-                                                   void* self, int packet_id) {
-    static_cast<MqttSession*>(self)->unpublished_packet_ids_.erase(packet_id);
-  });
+  mosquitto_publish_v5_callback_set(
+      client_.get(), [](mosquitto* /*client*/, void* self, int packet_id,
+                        int reason, const mosquitto_property* /*properties*/) {
+        static_cast<MqttSession*>(self)->handle_puback(packet_id, reason);
+      });
   // libmosquitto reports the DUP flag only in its log.
   mosquitto_log_callback_set(
       client_.get(),
@@ -173,6 +200,17 @@ void MqttSession::set_callbacks() {
             &received.subscription_id, /*skip_first=*/false);
         static_cast<MqttSession*>(self)->handle_message(std::move(received));
       });
+}
+
+void MqttSession::handle_puback(int packet_id, int reason) {
+  unpublished_packet_ids_.erase(packet_id);
+  publish_status_ = absl::OkStatus();
+  if (reason < MQTT_RC_UNSPECIFIED) return;
+  publish_status_ = {reason == MQTT_RC_NOT_AUTHORIZED
+                         ? absl::StatusCode::kPermissionDenied
+                         : absl::StatusCode::kUnavailable,
+                     fmt::format("the broker has rejected a message: {}",
+                                 mosquitto_reason_string(reason))};
 }
 
 void MqttSession::handle_message(ReceivedMessage message) {

@@ -46,6 +46,9 @@ struct ReceivedMessage : MqttMessage {
 // connection may succeed.
 class MqttSession {
  public:
+  // The broker sends no more unacknowledged messages than this.
+  static constexpr int kMaxBatchSize = 10000;
+
   // Blocks until the TCP connection is open.
   static absl::StatusOr<std::unique_ptr<MqttSession>> connect_to_broker(
       const MqttOptions& options);
@@ -68,6 +71,9 @@ class MqttSession {
   bool is_published(int packet_id) const {
     return !unpublished_packet_ids_.contains(packet_id);
   }
+  // Of the last acknowledged message; kPermissionDenied if the broker does not
+  // allow its topic.
+  const absl::Status& get_publish_status() const { return publish_status_; }
 
   // Whether the broker has accepted the connection.
   bool is_connected() const { return is_connected_; }
@@ -82,9 +88,11 @@ class MqttSession {
   explicit MqttSession(MqttOptions options);
 
   absl::Status open_connection();
+  absl::Status enable_tls();
   void set_callbacks();
   void handle_connack(int reason, bool supports_subscription_ids);
   void handle_suback(int reason);
+  void handle_puback(int packet_id, int reason);
   void handle_message(ReceivedMessage message);
   void write_packets();
   // Returns whether one of the poll(2) `events` occurs within `timeout`.
@@ -108,6 +116,7 @@ class MqttSession {
   bool has_partial_output_ = false;
   // Of the PUBLISH packet that was read last.
   bool has_dup_flag_ = false;
+  absl::Status publish_status_;
   // An error that a callback has met.
   absl::Status status_;
 };

@@ -82,7 +82,8 @@ absl::StatusOr<Value> BatchBuilder::convert_value(SensorIndex sensor,
   }
   const std::string name =
       plant::get_sensor_name(get_plant(), sensor, sample.time);
-  const std::string& unit = units_.try_emplace(name, text->unit).first->second;
+  const std::string& unit =
+      units_.try_emplace(std::pair(sensor, name), text->unit).first->second;
   if (unit == text->unit) return value;
   return absl::InvalidArgumentError(
       fmt::format("unit=\"{}\" differs from \"{}\" of an earlier value; units "

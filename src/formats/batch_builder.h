@@ -4,6 +4,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include "absl/container/flat_hash_map.h"
@@ -134,8 +135,8 @@ class BatchBuilder {
   ContextMonitor context_monitor_;
   absl::flat_hash_map<SensorIndex, SensorHistory> histories_;
   // The unit of the first value of each sensor that had one.
-  // The key is the sensor's name, since a rename may come with another unit.
-  absl::flat_hash_map<std::string, std::string> units_;
+  // The key includes the name, since a rename may come with another unit.
+  absl::flat_hash_map<std::pair<SensorIndex, std::string>, std::string> units_;
   bool assigns_sequences_ = true;
   std::uint32_t index_ = 0;
   std::uint64_t message_number_ = 0;

@@ -69,8 +69,8 @@ void append_sensor(const plant::PlantDefinition& plant,
   append_json_string(text, sensor.name);
   text += R"(,"object":)";
   append_json_string(text, object.name);
-  text += fmt::format(R"(,"kind":"{}","lp":{})",
-                      plant::get_kind_name(sensor.kind), object.lp);
+  text += fmt::format(R"(,"kind":"{}","lp":{},"index":{})",
+                      plant::get_kind_name(sensor.kind), object.lp, index);
   if (index < unit_plant.sensors.size() &&
       !unit_plant.sensors[index].is_removed &&
       !unit_plant.sensors[index].unit.empty()) {

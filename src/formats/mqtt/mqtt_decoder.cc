@@ -9,6 +9,7 @@
 
 #include "formats/mqtt/json_members.h"
 #include "formats/mqtt/mqtt_json.h"
+#include "kernel/queued_sequence.h"
 #include "plant/definition/sensors.h"
 
 namespace twinwarp {
@@ -44,6 +45,13 @@ std::optional<bool> parse_is_online(const std::string& payload) {
 
 }  // namespace
 
+bool is_same_sensor(const plant::PlantDefinition& plant, SensorIndex sensor,
+                    std::string_view name, std::uint32_t revision) {
+  return sensor < plant.sensors.size() && !plant.sensors[sensor].is_removed &&
+         plant.sensor_history.get_name(plant.sensor_names, sensor, revision) ==
+             name;
+}
+
 MqttDecoder::MqttDecoder(const plant::PlantDefinition& plant,
                          const MqttFormatOptions& options)
     : options_(options),
@@ -61,10 +69,24 @@ MqttDecoder::Result MqttDecoder::decode_message(const MqttMessage& message,
   tracker_.start_message({message.topic, message.packet_id == 0},
                          compute_content_hash(message), times.arrival_time);
   decode_json(message, times.arrival_time);
-  for (const ReadingBatch::Entry& entry : builder_.get_batch().entries) {
+  for (ReadingBatch::Entry& entry : builder_.get_batch().entries) {
+    mark_queued_event(entry.reading, times);
     tracker_.record_measurement(entry.reading, /*is_historical=*/false);
   }
   return take_result();
+}
+
+void MqttDecoder::mark_queued_event(Reading& reading, Times times) {
+  if (reading.time != times.arrival_time || reading.sequence != 0 ||
+      !is_event_sensor(builder_.get_plant(), reading.sensor) ||
+      // Several values of one message keep their order.
+      builder_.get_history(reading.sensor).last_reading != reading) {
+    return;
+  }
+  // The next event may follow a backlog's last one just as closely.
+  Time& end_time = backlog_end_times_[reading.sensor];
+  end_time = times.is_backlog ? kMaxTime : std::min(end_time, reading.time);
+  if (reading.time <= end_time) reading.sequence = kQueuedEventSequence;
 }
 
 MqttDecoder::Result MqttDecoder::decode_redelivery(const MqttMessage& message,
@@ -119,9 +141,12 @@ MqttDecoder::Result MqttDecoder::handle_reconnect(Times times) {
 void MqttDecoder::replace_binding(const SeriesBinding& binding) {
   bindings_.replace_binding(binding);
   const auto sensor = plant::find_sensor(builder_.get_plant(), binding.sensor);
-  if (!sensor) return;
-  tracker_.release_sensor(*sensor);
-  sparkplug_.release_sensor(*sensor);
+  if (sensor) release_sensor(*sensor);
+}
+
+void MqttDecoder::release_sensor(SensorIndex sensor) {
+  tracker_.release_sensor(sensor);
+  sparkplug_.release_sensor(sensor);
 }
 
 void MqttDecoder::export_state(bool exports_all, pb::MqttState& state) {
@@ -143,7 +168,11 @@ void MqttDecoder::import_state(const pb::MqttState& state) {
   for (int index = state.sensors_size() - 1; index >= 0; --index) {
     const pb::MqttSensorState& stored = state.sensors(index);
     const plant::PlantDefinition& plant = builder_.get_plant();
-    auto sensor = plant::find_sensor(plant, stored.sensor());
+    std::optional<SensorIndex> sensor =
+        stored.has_index() && is_same_sensor(plant, stored.index(),
+                                             stored.sensor(), stored.revision())
+            ? stored.index()
+            : plant::find_sensor(plant, stored.sensor());
     if (!sensor && stored.revision() < plant.revision)
       sensor = plant::find_sensor(plant, stored.sensor(), stored.revision());
     if (!sensor || !imported_sensors.insert(*sensor).second) continue;

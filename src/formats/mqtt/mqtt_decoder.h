@@ -9,6 +9,11 @@
 
 namespace twinwarp {
 
+// Whether `sensor` is in `plant`, and had `name` in `revision`. A restore or
+// another cluster can give an index to another sensor.
+bool is_same_sensor(const plant::PlantDefinition& plant, SensorIndex sensor,
+                    std::string_view name, std::uint32_t revision);
+
 struct MqttFormatOptions : FormatOptions {
   // Whether a value without a time gets that of its arrival, or is refused.
   bool uses_arrival_time = false;
@@ -23,6 +28,8 @@ class MqttDecoder {
     Time earliest_time = 0;
     // Strictly increasing.
     Time arrival_time = 0;
+    // Whether the message may have waited for the bridge.
+    bool is_backlog = false;
   };
 
   struct Result {
@@ -33,6 +40,8 @@ class MqttDecoder {
     std::vector<SeriesBinding> bindings;
     // To be logged; see ContextMonitor.
     std::vector<std::string> warnings;
+    // If set, the message is refused as a "conflict" with this text.
+    std::optional<std::string> conflict;
   };
 
   // Both arguments must outlive this object.
@@ -65,10 +74,10 @@ class MqttDecoder {
   // with QoS 0. Reports bad quality for the sensors of such messages.
   Result handle_reconnect(Times times);
 
-  // Call this if the cluster has refused `time` as too far ahead.
-  void discard_future_time(SensorIndex sensor, Time time) {
-    tracker_.discard_future_time(sensor, time);
-  }
+  SensorTracker& get_tracker() { return tracker_; }
+
+  // No death affects `sensor` until its next value.
+  void release_sensor(SensorIndex sensor);
 
   // Call this if the cluster has not granted a binding. See
   // SeriesBindings::replace_binding.
@@ -82,6 +91,7 @@ class MqttDecoder {
 
  private:
   void decode_json(const MqttMessage& message, Time arrival_time);
+  void mark_queued_event(Reading& reading, Times times);
   Result take_result();
 
   const MqttFormatOptions& options_;
@@ -93,6 +103,8 @@ class MqttDecoder {
   BatchBuilder builder_;
   SensorTracker tracker_{builder_};
   SparkplugDecoder sparkplug_;
+  // For each sensor, the time of its first event after a backlog.
+  absl::flat_hash_map<SensorIndex, Time> backlog_end_times_;
 };
 
 }  // namespace twinwarp

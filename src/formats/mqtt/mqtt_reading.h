@@ -5,7 +5,7 @@
 
 namespace twinwarp {
 
-// Omits the sensor, whose index is valid only in one process.
+// Omits the sensor.
 inline pb::MqttReading encode_mqtt_reading(const Reading& reading) {
   pb::MqttReading stored;
   stored.set_time(reading.time);
@@ -18,6 +18,8 @@ inline pb::MqttReading encode_mqtt_reading(const Reading& reading) {
   } else if (value.get_type() == Value::Type::kString) {
     stored.set_text(std::string(value.get_string()));
   }
+  if (const auto time = value.get_original_time())
+    stored.set_original_time(*time);
   return stored;
 }
 
@@ -27,6 +29,9 @@ inline Reading decode_mqtt_reading(const pb::MqttReading& stored,
   if (stored.has_number()) value = Value::from_number(stored.number());
   if (stored.has_boolean()) value = Value::from_boolean(stored.boolean());
   if (stored.has_text()) value = Value::from_string(stored.text());
+  if (stored.has_original_time())
+    value =
+        Value::from_bad_quality().with_original_time(stored.original_time());
   return {stored.time(), sensor, stored.sequence(), value};
 }
 

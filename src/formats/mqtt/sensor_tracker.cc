@@ -37,7 +37,7 @@ void SensorTracker::start_message(Origin origin, std::size_t content_hash,
                                   Time arrival_time) {
   builder_.start_message(content_hash);
   origin_ = std::move(origin);
-  max_time_ = arrival_time + kMaxLead;
+  max_time_ = arrival_time + max_ahead_;
 }
 
 void SensorTracker::record_measurement(const Reading& reading,
@@ -107,8 +107,16 @@ bool SensorTracker::add_event_restatement(SensorIndex sensor,
 }
 
 void SensorTracker::add_death(SensorIndex sensor, Time time) {
-  modify_state(sensor).is_dead = true;
-  insert_sample(sensor, {.time = time, .is_good = false});
+  add_correction(sensor, time);
+  SensorState& state = modify_state(sensor);
+  state.is_dead = true;
+  const std::optional<Reading> last_reading = state.newest_reading;
+  Reading death{time, sensor, 0, Value::from_bad_quality()};
+  insert_reading(death);
+  // See is_device_death.
+  if (last_reading)
+    death.value = death.value.with_original_time(last_reading->time);
+  add_generated_reading(death);
 }
 
 std::size_t SensorTracker::add_deaths(
@@ -132,7 +140,20 @@ void SensorTracker::add_correction(SensorIndex sensor, Time time) {
   if (entry.empty()) return;
   Reading reading{time, sensor, 0, entry.mapped()};
   insert_reading(reading);
+  add_generated_reading(reading);
+}
+
+void SensorTracker::add_generated_reading(const Reading& reading) {
   builder_.get_batch().entries.push_back({reading});
+  modify_state(reading.sensor).undecided_readings.push_back(reading);
+}
+
+void SensorTracker::record_decision(const Reading& reading) {
+  const auto entry = states_.find(reading.sensor);
+  if (entry != states_.end() &&
+      std::erase(entry->second.undecided_readings, reading) > 0) {
+    changed_sensors_.insert(reading.sensor);
+  }
 }
 
 void SensorTracker::discard_future_time(SensorIndex sensor, Time time) {
@@ -163,12 +184,15 @@ void SensorTracker::export_sensors(bool exports_all, pb::MqttState& state) {
       if (reading) *(stored.*get_field)() = encode_mqtt_reading(*reading);
     };
     stored.set_sensor(plant::get_sensor_name(builder_.get_plant(), sensor));
+    stored.set_index(sensor);
     stored.set_revision(builder_.get_plant().revision);
     store_reading(history.last_reading, &Stored::mutable_last_reading);
     store_reading(history.reading_before_message,
                   &Stored::mutable_reading_before_message);
     store_reading(history.inserted_reading, &Stored::mutable_inserted_reading);
     store_reading(source.newest_reading, &Stored::mutable_newest_reading);
+    for (const Reading& reading : source.undecided_readings)
+      *stored.add_undecided_readings() = encode_mqtt_reading(reading);
     stored.set_message_hash(history.message_hash);
     stored.set_measured_time(source.measured_time);
     stored.set_topic(source.origin.topic);
@@ -198,6 +222,8 @@ void SensorTracker::import_sensor(SensorIndex sensor,
       {stored.topic(), stored.has_qos_0()},
       stored.is_dead(),
       stored.is_level()};
+  for (const pb::MqttReading& reading : stored.undecided_readings())
+    add_generated_reading(decode_mqtt_reading(reading, sensor));
 }
 
 SensorTracker::SensorState& SensorTracker::modify_state(SensorIndex sensor) {

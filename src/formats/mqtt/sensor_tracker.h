@@ -4,6 +4,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "absl/container/flat_hash_map.h"
 #include "absl/container/flat_hash_set.h"
@@ -26,12 +27,13 @@ class SensorTracker {
     bool has_qos_0 = false;
   };
 
-  // The default of the cluster's max_ahead. A time that is further ahead of its
-  // arrival is expected to be refused, and so moves no other reading.
-  static constexpr Duration kMaxLead = kMinute;
-
   // `builder` must outlive this object.
   explicit SensorTracker(BatchBuilder& builder) : builder_(builder) {}
+
+  // The cluster refuses a time that is more than `max_ahead` after its arrival,
+  // so such a time moves no other reading.
+  void set_max_ahead(Duration max_ahead) { max_ahead_ = max_ahead; }
+  bool is_too_far_ahead(Time time) const { return time > max_time_; }
 
   void start_message(Origin origin, std::size_t content_hash,
                      Time arrival_time);
@@ -57,6 +59,14 @@ class SensorTracker {
   // Call this if the cluster has refused `time` as too far ahead.
   void discard_future_time(SensorIndex sensor, Time time);
 
+  // Deaths and corrections have no message that the broker could deliver again.
+  // So they are exported until this is called for them.
+  void record_decision(const Reading& reading);
+
+  bool is_dead(SensorIndex sensor) const {
+    const auto entry = states_.find(sensor);
+    return entry == states_.end() || entry->second.is_dead;
+  }
   const Origin& get_origin(SensorIndex sensor) {
     return states_[sensor].origin;
   }
@@ -66,6 +76,7 @@ class SensorTracker {
 
   // Appends the sensors that have changed since the last call, or all.
   void export_sensors(bool exports_all, pb::MqttState& state);
+  // Adds the undecided readings to the builder again.
   void import_sensor(SensorIndex sensor, const pb::MqttSensorState& stored);
 
  private:
@@ -78,6 +89,7 @@ class SensorTracker {
     bool is_dead = false;
     // Whether it is a completion bit that has had a measurement of 0.
     bool is_level = false;
+    std::vector<Reading> undecided_readings;
   };
 
   SensorState& modify_state(SensorIndex sensor);
@@ -87,6 +99,7 @@ class SensorTracker {
   std::optional<Reading> find_overriding_reading(SensorIndex sensor, Time time);
   // Does nothing unless `sensor` needs one.
   void add_correction(SensorIndex sensor, Time time);
+  void add_generated_reading(const Reading& reading);
   void insert_sample(SensorIndex sensor, Sample sample);
   // Moves `reading` behind the newest one, if it is not there.
   void insert_reading(Reading& reading);
@@ -96,6 +109,7 @@ class SensorTracker {
   absl::flat_hash_set<SensorIndex> changed_sensors_;
   std::map<SensorIndex, Value> corrections_;
   Origin origin_;
+  Duration max_ahead_ = kMinute;
   Time max_time_ = kMaxTime;
 };
 

@@ -335,9 +335,8 @@ void SparkplugDecoder::apply_message(const NodeId& id, const Message& message,
   if (message.action == "DEATH") {
     const Time time =
         convert_sparkplug_timestamp(payload.timestamp()).value_or(kMaxTime);
-    end_device(device, time <= now + SensorTracker::kMaxLead
-                           ? time
-                           : message.earliest_time);
+    end_device(device,
+               tracker_.is_too_far_ahead(time) ? message.earliest_time : time);
   } else if (message.reads_metrics) {
     if (is_birth) {
       device.alias_names.clear();

@@ -159,7 +159,8 @@ def test_body_is_traced_while_present_and_after_it_has_left(line_api, fault_time
 def test_catalogs_describe_the_plant(line_api, fault_time):
     sensors = line_api.get_json("/v1/sensors")["sensors"]
     assert sensors == [
-        sensor | {"lp": lp} for sensor, lp in zip(LINE_PLANT["sensors"], (0, 0, 2))
+        sensor | {"lp": lp, "index": index}
+        for index, (sensor, lp) in enumerate(zip(LINE_PLANT["sensors"], (0, 0, 2)))
     ]
     assert line_api.get_json("/v1/plant")["sensors"] == LINE_PLANT["sensors"]
     objects = line_api.get_json("/v1/layout")["objects"]

@@ -6,14 +6,9 @@ import time
 
 import pytest
 
-from end_to_end.connectors.test_mqtt_bridge import (
-    CLUSTER_OPTIONS,
-    Broker,
-    Peer,
-    run_bridge,
-)
 from ingest_support import INGEST_PLANT, export_readings, get_future_time
 from local_cluster import run_twinwarp, wait_until
+from mqtt_support import CLUSTER_OPTIONS, Broker, Peer, run_bridge
 
 WARNING = 'has values with gun="G1" and with gun="G2"'
 TABLE = """time,gun,tag,value

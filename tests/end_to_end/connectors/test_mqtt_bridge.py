@@ -1,13 +1,9 @@
 """twinwarp mqtt-bridge, against a Mosquitto broker on loopback."""
 
 import contextlib
-import getpass
 import json
-import queue
 import signal
-import socket
 import struct
-import subprocess
 import time
 
 import paho.mqtt.client as mqtt
@@ -18,143 +14,19 @@ from ingest_support import (
     MILLISECOND,
     export_readings,
     get_future_time,
-    list_holding_sources,
 )
-from local_cluster import BINARY, parse_time, run_twinwarp, wait_until
+from local_cluster import parse_time, run_twinwarp, wait_until
 from mqtt_mocks import (
     encode_varint,
     run_merging_broker,
     run_proxy_without_acknowledgements,
 )
-
-# The bridge holds the commit point through every outage of these tests.
-CLUSTER_OPTIONS = ("--lateness", "0s", "--max-hold", "2m")
-TOPICS = ("plant/#", "spBv1.0/#")
-
-
-class Broker:
-    def __init__(self, directory, settings="allow_anonymous true"):
-        with socket.create_server(("127.0.0.1", 0)) as listener:
-            self.port = listener.getsockname()[1]
-        self.directory = directory
-        self.config = directory / "mosquitto.conf"
-        self.config.write_text(
-            f"listener {self.port} 127.0.0.1\n{settings}\n"
-            f"user {getpass.getuser()}\nlog_dest none\nmax_queued_messages 0\n"
-            f"persistence true\npersistence_location {directory}/\n"
-        )
-        self.database = directory / "mosquitto.db"
-        self.start()
-
-    def start(self):
-        self.process = subprocess.Popen(["/usr/sbin/mosquitto", "-c", self.config])
-        wait_until(self.is_listening)
-
-    def is_listening(self):
-        with socket.socket() as probe:
-            return probe.connect_ex(("127.0.0.1", self.port)) == 0
-
-    def save_database(self):
-        """Mosquitto keeps its queues in memory between saves."""
-        self.database.unlink(missing_ok=True)
-        self.process.send_signal(signal.SIGUSR1)
-        wait_until(self.database.exists)
-
-    def kill(self):
-        self.process.kill()
-        self.process.wait()
-
-
-class Peer:
-    """A gateway that publishes, and receives refusals and commands."""
-
-    def __init__(self, broker, protocol=mqtt.MQTTv311):
-        self.messages = queue.Queue()
-        self.client = mqtt.Client(protocol=protocol)
-        self.client.on_message = lambda _, __, message: self.messages.put(message)
-        self.client.on_subscribe = lambda *_: self.messages.put(None)
-        self.client.connect("127.0.0.1", broker.port)
-        self.client.subscribe([("twinwarp/+/refusals", 1), ("spBv1.0/+/NCMD/+", 0)])
-        self.client.loop_start()
-        assert self.messages.get(timeout=60) is None
-
-    def publish(self, topic, payload, qos=1, **options):
-        if not isinstance(payload, bytes):
-            payload = json.dumps(payload)
-        info = self.client.publish(topic, payload, qos=qos, **options)
-        info.wait_for_publish(60)
-        assert info.is_published()
-
-    def publish_series(self, count):
-        """Returns the readings, once the broker has acknowledged them."""
-        readings = []
-        for index in range(count):
-            sensor, now = ("weld.current", "seal.flow")[index % 2], time.time_ns()
-            self.publish(f"plant/{sensor}", {"time": now, "value": index})
-            readings.append((sensor, now, index))
-        return readings
-
-    def receive_refusals(self, count):
-        refusals = []
-        while len(refusals) < count:
-            refusals += json.loads(self.messages.get(timeout=60).payload)["refused"]
-        return refusals
-
-    def close(self):
-        self.client.disconnect()
-        self.client.loop_stop()
-
-
-class Bridge:
-    def __init__(self, cluster, broker, *options, topics=TOPICS):
-        self.command = [BINARY, "mqtt-bridge", "--json", "--url", *cluster.urls]
-        self.command += ["--broker=127.0.0.1", f"--broker-port={broker.port}"]
-        self.command += ["--topic", *topics, *options]
-        self.command += [f"--state-file={broker.directory}/arrivals"]
-        self.start()
-
-    def start(self):
-        self.process = subprocess.Popen(self.command, stdout=subprocess.PIPE)
-
-    def kill(self):
-        self.process.kill()
-        self.process.communicate()
-
-    def stop(self):
-        self.process.terminate()
-        output = self.process.communicate(timeout=60)[0]
-        assert self.process.returncode == 0
-        return json.loads(output)
-
-
-@contextlib.contextmanager
-def run_bridge(cluster, broker, *options, topics=TOPICS):
-    bridge = Bridge(cluster, broker, "--max-disorder=1500ms", *options, topics=topics)
-    try:
-        wait_until(lambda: "mqtt" in list_holding_sources(cluster))
-        yield bridge
-    finally:
-        bridge.process.kill()
-        bridge.process.wait()
-        cluster.send_until_decided("DELETE", "/v1/sources/mqtt")
+from mqtt_support import CLUSTER_OPTIONS, Bridge, Broker, Peer, run_bridge
 
 
 @pytest.fixture(scope="module")
 def cluster(start_module_cluster):
     return start_module_cluster(*CLUSTER_OPTIONS, plant=INGEST_PLANT)
-
-
-@pytest.fixture
-def broker(tmp_path):
-    broker = Broker(tmp_path)
-    yield broker
-    broker.kill()
-
-
-@pytest.fixture
-def peer(broker):
-    with contextlib.closing(Peer(broker)) as peer:
-        yield peer
 
 
 def assert_stored_once(cluster, readings):

@@ -1,22 +1,16 @@
 """twinwarp mqtt-bridge through outages of the cluster, the broker and itself."""
 
-import contextlib
 import shutil
 import signal
 import time
 
 import pytest
 
-from end_to_end.connectors.test_mqtt_bridge import (
-    CLUSTER_OPTIONS,
-    Broker,
-    Peer,
-    assert_stored_once,
-    run_bridge,
-)
+from end_to_end.connectors.test_mqtt_bridge import assert_stored_once
 from ingest_support import INGEST_PLANT, SECOND, export_readings, get_future_time
 from local_cluster import parse_time, run_twinwarp, wait_until
 from mqtt_mocks import run_proxy, run_proxy_with_slow_backlog
+from mqtt_support import CLUSTER_OPTIONS, Broker, run_bridge
 
 
 @pytest.fixture
@@ -30,12 +24,6 @@ def broker(tmp_path):
     broker = Broker(tmp_path, "allow_anonymous true\nmax_keepalive 10")
     yield broker
     broker.kill()
-
-
-@pytest.fixture
-def peer(broker):
-    with contextlib.closing(Peer(broker)) as peer:
-        yield peer
 
 
 def publish_for_duration(peer, seconds, sensor, qos):
@@ -78,6 +66,18 @@ def test_hold_outlasts_a_backlog_without_markers(start_cluster, broker, peer):
         delays += [13 / len(readings)] * len(readings)
         bridge.start()
         cluster.start()
+
+        assert_stored_once(cluster, readings)
+
+
+def test_waits_for_the_backlog_of_a_regular_publisher(cluster, broker, peer):
+    with run_bridge(cluster, broker, timing_options=["--max-disorder=1500ms"]):
+        start_time = time.time_ns()
+        readings = [("seal.flow", start_time + i * SECOND // 10, i) for i in range(80)]
+        for _, time_ns, index in readings:
+            send_time = time_ns if index < 30 else readings[-1][1]
+            time.sleep(max(send_time - time.time_ns(), 0) / SECOND)
+            peer.publish("plant/seal.flow", {"time": time_ns, "value": index})
 
         assert_stored_once(cluster, readings)
 

@@ -6,16 +6,10 @@ import time
 
 import pytest
 
-from end_to_end.connectors.test_mqtt_bridge import (
-    CLUSTER_OPTIONS,
-    Bridge,
-    Broker,
-    Peer,
-    run_bridge,
-)
 from ingest_support import INGEST_PLANT, SECOND, export_readings
-from local_cluster import parse_time, wait_until
+from local_cluster import parse_time, run_twinwarp, wait_until
 from mqtt_mocks import Server
+from mqtt_support import CLUSTER_OPTIONS, Bridge, Broker, Peer, run_bridge
 
 SENSORS = [
     {"name": "Temperature", "object": "weld", "kind": "analog"},
@@ -76,15 +70,22 @@ def test_invalid_claims_are_refused(cluster):
         assert response.status == 400
 
 
-def test_each_completion_during_a_pause_counts(cluster, broker):
+@pytest.mark.parametrize(
+    "options, backlog_size", [((), 0), (("--no-hold",), 0), ((), 10_000)]
+)
+def test_each_completion_during_a_pause_counts(cluster, broker, options, backlog_size):
     def get_sensor_count():
         gates = cluster.get_json("/v1/objects/weld")["state"].get("gates", [])
         return [gate["sensor_count"] for gate in gates]
 
-    with run_bridge(cluster, broker, "--use-arrival-time") as bridge:
+    if "--no-hold" in options:
+        run_twinwarp("cluster", "set", "--url", cluster.url, "--lateness=2s")
+    with run_bridge(cluster, broker, "--use-arrival-time", *options) as bridge:
         broker.peer.publish("plant/weld.done", 1)
         [first_count] = wait_until(get_sensor_count)
         bridge.process.send_signal(signal.SIGSTOP)
+        for index in range(backlog_size):
+            broker.peer.client.publish("plant/Temperature", index, qos=1)
         for _ in range(4):
             broker.peer.publish("plant/weld.done", 1)
             time.sleep(1.5)

@@ -1,0 +1,144 @@
+#include "connectors/publisher_table.h"
+
+#include <gtest/gtest.h>
+
+#include <random>
+
+#include "formats/test_plant.h"
+
+namespace twinwarp {
+namespace {
+
+class PublisherTableTest : public testing::Test {
+ public:
+  static constexpr Duration kStep = 100 * kMillisecond;
+  static constexpr Duration kMaxDisorder = 500 * kMillisecond;
+
+  void publish_value(const std::string& name, double value, Time time) {
+    const ReadingBatch::Entry entry{
+        {time, plant::find_sensor(get_test_plant(), name).value(), 0,
+         Value::from_number(value)}};
+    late_count += time <= watermark ? 1 : 0;
+    table.record_message(topic, {&entry, 1}, now, watermark + 1);
+  }
+
+  // Returns by how much the table then delays the watermark.
+  Duration advance_time(Duration duration) {
+    for (const Time end_time = now + duration; now < end_time;) {
+      now += std::min(kStep, end_time - now);
+      watermark =
+          std::max(watermark, table.limit_watermark(now - kMaxDisorder));
+    }
+    return now - kMaxDisorder - watermark;
+  }
+
+  void publish_regularly(const std::string& name, Duration period,
+                         int increment = 0) {
+    for (int index = 0; index < 20; ++index) {
+      ASSERT_EQ(advance_time(period), 0);
+      publish_value(name, 1 + index * increment, now - kStep);
+    }
+  }
+
+  SourceLimits limits{10 * kSecond, kMinute};
+  bool is_dead = false;
+  PublisherTable table{get_test_plant(), limits, kMaxDisorder,
+                       [this](SensorIndex) { return is_dead; }};
+  std::string topic = "p/weld";
+  Time now = kHour;
+  Time watermark = 0;
+  int late_count = 0;
+};
+
+TEST_F(PublisherTableTest, WaitsForABacklogInEitherOrder) {
+  for (const Duration period : {kStep, kSecond}) {
+    for (const bool is_newest_first : {false, true}) {
+      topic += "/next";
+      publish_regularly("weld.current", period);
+      const Time last_time = now - kStep;
+      advance_time(5 * kSecond);
+      const std::int64_t count = 5 * kSecond / period;
+      for (std::int64_t index = 0; index < count; ++index) {
+        publish_value(
+            "weld.current", 1,
+            last_time + period * (is_newest_first ? count - index : index + 1));
+        advance_time(kStep / 2);
+      }
+      EXPECT_EQ(late_count, 0) << period << " " << is_newest_first;
+      advance_time(kMinute);
+    }
+  }
+}
+
+TEST_F(PublisherTableTest, HoldEndsAfterMaxHold) {
+  publish_regularly("weld.fault", kStep);
+  EXPECT_GT(advance_time(10 * kSecond), 9 * kSecond);
+  EXPECT_EQ(advance_time(kSecond), 0);
+}
+
+TEST_F(PublisherTableTest, LongMaxHoldNeedsALongRun) {
+  limits.max_hold = 15 * kMinute;
+  publish_regularly("weld.current", kStep);
+  EXPECT_GT(advance_time(30 * kSecond), 0);
+  EXPECT_EQ(advance_time(5 * kSecond), 0);
+  publish_regularly("weld.current", kMinute);
+  EXPECT_GT(advance_time(15 * kMinute), 0);
+}
+
+TEST_F(PublisherTableTest, HoldEndsWithADeath) {
+  publish_regularly("weld.current", kSecond);
+  EXPECT_GT(advance_time(3 * kSecond), 0);
+  is_dead = true;
+  EXPECT_EQ(advance_time(kStep), 0);
+}
+
+TEST_F(PublisherTableTest, HoldEndsIfThePublisherReturnsWithoutABacklog) {
+  publish_regularly("weld.current", kStep);
+  advance_time(3 * kSecond);
+  publish_value("weld.current", 1, now);
+  EXPECT_EQ(advance_time(kMaxDisorder), 0);
+}
+
+TEST_F(PublisherTableTest, RegularEventsAndChangesHoldNothing) {
+  publish_regularly("done", kSecond);
+  EXPECT_EQ(advance_time(3 * kSecond), 0);
+  publish_regularly("seal.count", kSecond, /*increment=*/1);
+  EXPECT_EQ(advance_time(3 * kSecond), 0);
+}
+
+TEST_F(PublisherTableTest, PollWithSeveralMessagesIsRegular) {
+  for (int poll = 0; poll < 10; ++poll) {
+    ASSERT_EQ(advance_time(2 * kSecond), 0);
+    for (const int offset : {2, 1, 0}) {
+      topic = fmt::format("spBv1.0/g/DDATA/n/{}", offset);
+      publish_value("weld.current", 1, now - offset * kMillisecond);
+    }
+  }
+  EXPECT_GT(advance_time(5 * kSecond), 2 * kSecond);
+}
+
+TEST_F(PublisherTableTest, ValueWithADeadbandStopsHolding) {
+  std::mt19937 random(1);
+  int hold_count = 0;
+  for (int run = 0; run < 300; ++run) {
+    do {
+      advance_time(kSecond);
+      publish_value("weld.current", static_cast<double>(random()), now);
+    } while (random() % 10 != 0);
+    hold_count += advance_time(3 * kSecond) > 0 ? 1 : 0;
+  }
+  EXPECT_LE(hold_count, 5);
+}
+
+TEST(SourceLimitsTest, PrefersTheMaxHoldOfTheSource) {
+  const std::string body =
+      R"({"settings": {"max_hold": "10s", "max_ahead": "1h"},
+                               "source_max_holds": {"mqtt": "15m"}})";
+  EXPECT_EQ(parse_source_limits(body, "mqtt").value().max_hold, 15 * kMinute);
+  EXPECT_EQ(parse_source_limits(body, "other").value().max_hold, 10 * kSecond);
+  EXPECT_EQ(parse_source_limits(body, "other").value().max_ahead, kHour);
+  EXPECT_FALSE(parse_source_limits("{}", "mqtt"));
+}
+
+}  // namespace
+}  // namespace twinwarp
