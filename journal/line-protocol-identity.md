@@ -8,7 +8,7 @@ let delayed copies win.
 
 ## Options
 
-The last is in use. A variant of the third was [built and measured](#attempts) later.
+The last is in use, with [two rules](#two-rules) that replaced the first decision. A variant of the third was [built and measured](#attempts) later.
 
 | Option | Flaw |
 |---|---|
@@ -17,7 +17,7 @@ The last is in use. A variant of the third was [built and measured](#attempts) l
 | Store the request's identity with each reading | Enlarges every reading, log and segment for a rare case. |
 | **The primary merges the request's values with the stored ones** | What it knows of earlier requests is lost at a failover. |
 
-## Decision
+## First decision
 
 The longest start of the request's values that repeats the end of the stored ones is a duplicate, and the rest follow.
 That needs no memory. It makes each retry of the last request a duplicate, also a longer one, and the last value is always the
@@ -86,3 +86,23 @@ each replica and a disk write per sensor to every request, and a stored format; 
 The 9 and 10 losses that remained for Telegraf had another cause, which is [fixed](bugs/longer_retry_drops_pulse.md). With a first version of that fix and all three
 prototypes, writers with fine heartbeats whose retries only add lines had no error in 1,703 runs with restarts. So a query parameter
 by which a sender promises such retries could enable the prototypes without harming others. It was not built.
+
+## Two rules
+
+The six heuristics needed request hashes, eight records for each sensor and a guess at the sender's precision. They still counted a pulse twice
+or lost one, depending on a restart. The table above shows that no rule is right for all senders, so we chose the errors that users can predict:
+
+- **Identity** is sensor, time, value and occurrence index within the request. It needs no memory, so a failover changes nothing.
+  The price is that two equal pulses with one timestamp in two requests are one. InfluxDB would keep only a single value.
+- **State** follows the last write, as in InfluxDB, unless its heartbeat is older. A duplicate that wins is restored by a resend.
+
+The writer model now computes both rules by itself, and a test compares the cluster with it for 54 profiles.
+The first wording of the rules had these gaps, found by working through examples:
+
+| First wording | Counterexample | Rule |
+|---|---|---|
+| Every value of a request is an occurrence | A polled `1`, and its longer retry `1 1`, would count twice. So would good, bad, good. | A repeat, and an event after bad quality, keep their index. |
+| Restore only a sensor's newest value | Stored `0 1`; a request has `0` at that time and `1` later. The second edge is lost. | Every open time is restored, in the step that admits the request, before its watermark counts. |
+| Never restore a bit's 1 | `0 1`, retried as `0` and `1`, ends at 0. The next polled 1 counts again. | A resent 1 undoes a resent 0, and counts nothing. |
+| Compare with the source's newest heartbeat | Concurrent or anonymous writers would make each other's new values lose. A primary sees no request without readings. | The primary compares heartbeats for each sensor. The receiving node compares those of a named source, which affects only pure duplicates. |
+| Count occurrences on the primary | A run of over 8,192 values spans batches. | The receiving node counts, and sends those batches in order. |

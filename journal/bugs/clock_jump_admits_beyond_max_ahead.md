@@ -6,4 +6,6 @@
 - **Fix.** While its time is unconfirmed, a primary decides only the readings that are within `max_ahead` without that lead. The router repeats the others.
 - **Test.** `ClockSourceTest.AJumpOnAPrimaryAdmitsNoReadingBeyondMaxAhead`.
 - **Cost.** A few clock reads for each request; not measured.
-- **Remaining.** A lead of up to 1.5 s, or one from a fast clock, counts as confirmed until the next wave.
+- **Second fix.** A lead of up to 1.5 s, or one from a fast clock, still counted as confirmed. A primary now accepts only by the time that a quorum
+  of clocks has shown, and the router repeats the readings between that limit and the primary's own.
+  Test: `AdmissionLimitTest.AShortClockJumpAdmitsNoReadingBeyondMaxAhead`.

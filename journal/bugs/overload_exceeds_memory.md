@@ -42,12 +42,28 @@ to 1.21 million after. That is one run each on a busy host, and the differences 
 **Tried without a gain:** when the account is exhausted, admitting holders only within 50 ms of the closed time. The first row gave 233 MiB, probably
 because the closed time follows the watermarks, not the engine.
 
+## Readings on demand
+
+Both cases use one node with a budget of 128 MiB, on a busy host.
+
+- **One timestamp.** The engine needs all of its readings at once, and two million grew the node by 462 MiB. An LP now admits its sensor count
+  plus 131,072 for each timestamp, and the node grew by 41 MiB.
+- **Twelve backlogs.** Commit needs the oldest request of every holder, and refusing them [stops commit](large_requests_starve_limiting_source.md).
+  A full engine now leaves new readings in the tails, and loads them oldest first; the first of them bounds GVT. It remembers the later readings that it
+  has, which are few, instead of those that it lacks.
+
+| Cumulative change, for requests of 80,000 readings | Growth, MiB | Note |
+|---|---|---|
+| None | 234 | 17 s |
+| Readings on demand | 145, 167, 147 | The engine stays at 10 MiB. Up to 157 s: each loaded reading traversed all later executions. |
+| Those executions are undone first; uncommitted readings are packed under heap pressure | 190, 198 | 13 s. Each backlog unpacks the others' chunks, and a split chunk kept its whole capacity. |
+| A split frees that capacity; packing is 8 times faster while it is behind | 136, 112, 126 | Packing ended the pressure, and the tails grew again. |
+| Packing outlasts the pressure by 3 s | RESULTS | |
+
+The tests are in `test_ingest_memory.py`.
+
 ## Still open
 
-- The engine needs all readings of one timestamp at once. Two million grow a node by 462 MiB, with a budget of 128 MiB: `equal_timestamps_exceed_memory.py`.
-- Commit needs the oldest request of every holder, and those enter the engine together. Twelve of 80,000 readings grow that node by 221 MiB:
-  `large_backlogs_exceed_memory.py`. Refusing them [stops commit](large_requests_starve_limiting_source.md).
-  Both cases need an engine that takes readings from the tails on demand, also after a rollback.
 - Without a script: writers without a hold are admitted until the account is exhausted, and the account omits fragmentation. Behind a silent hold, a tester saw
   75 MiB of growth with a budget of 64 MiB. Counting an estimate of the heap [stopped ingest](heap_pressure_exhausts_account.md).
   Queries, repairs, backups and the log still hold a whole compressed segment or tail.

@@ -110,8 +110,6 @@ void BatchBuilder::assign_sequence(Reading& reading) {
   }
   if (last && last->time == reading.time) {
     reading.sequence = get_next_sequence(*last, reading.value);
-  } else if (reading.value.get_type() == Value::Type::kBadQuality) {
-    reading.sequence = options_.min_bad_quality_sequence;
   }
   history.last_reading = reading;
 }

@@ -58,9 +58,6 @@ class BatchBuilder {
     NumberFormat numbers;
     // Whether the sensors OBJECT:PARAMETER are accepted.
     bool accepts_parameters = false;
-    // The lowest sequence of a bad quality. With 1, it follows a value with the
-    // same time that another builder has seen.
-    std::uint32_t min_bad_quality_sequence = 0;
   };
 
   // What decides the sequence of a sensor's next value.

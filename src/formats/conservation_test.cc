@@ -150,10 +150,18 @@ TEST_P(ConservationTest, LineProtocol) {
   SeriesBindings bindings;
   const SeriesResolver resolver(get_test_plant(), tag_map, bindings, {});
 
+  ReadingBatch batch =
+      decode_line_protocol(text, resolver, {.precision = kMillisecond})->batch;
+  // The cluster assigns the sequences of line protocol.
+  std::map<SensorIndex, Reading> last_readings;
+  for (ReadingBatch::Entry& entry : batch.entries) {
+    Reading& last = last_readings[entry.reading.sensor];
+    if (last.time == entry.reading.time)
+      entry.reading.sequence = get_next_sequence(last, entry.reading.value);
+    last = entry.reading;
+  }
   Accounting actual;
-  actual.add_batches(
-      {decode_line_protocol(text, resolver, {.precision = kMillisecond})
-           ->batch});
+  actual.add_batches({batch});
 
   EXPECT_EQ(actual, expected);
 }

@@ -141,10 +141,18 @@ std::pair<ReadingSet::const_iterator, bool> ReadingSet::insert(
     const std::size_t split_index = chunk->size() / 2;
     Chunk upper_half;
     std::vector<Reading>& lower_half = modify_chunk(chunk);
-    upper_half.modify_readings().reserve(kChunkCapacity);
+    upper_half.modify_readings().reserve(
+        std::max(split_index + 2, kChunkCapacity));
     upper_half.modify_readings().assign(lower_half.begin() + split_index,
                                         lower_half.end());
     lower_half.resize(split_index);
+    // Each part of a merged chunk would otherwise keep the whole capacity.
+    if (lower_half.capacity() > kChunkCapacity) {
+      std::vector<Reading> copy;
+      copy.reserve(std::max(split_index + 1, kChunkCapacity));
+      copy.assign(lower_half.begin(), lower_half.end());
+      lower_half = std::move(copy);
+    }
     chunk->cache_totals();
     upper_half.cache_totals();
     chunk = chunks_.insert(chunk + 1, std::move(upper_half));

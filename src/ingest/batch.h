@@ -31,8 +31,8 @@ struct ResendOptions {
   bool resends_late_states = false;
   // A duplicate that changes the quality of the value at its timestamp.
   bool resends_quality_changes = false;
-  // The source sends one request at a time, and sequences restart in each. So
-  // of two states with one timestamp, the later arrival counts.
+  // Of two values with one timestamp the later arrival counts, whatever their
+  // sequences, and also if it is a duplicate.
   bool is_ordered_by_arrival = false;
 };
 
@@ -62,8 +62,8 @@ struct IngestBatch {
   // later one may accept. The batch then fails with kUnavailable unless it is
   // the newest.
   bool has_refusals = false;
-  // If set, the sequences count from 0 in each request, and the primary assigns
-  // the stored ones.
+  // If set, the readings are from assign_occurrence_indexes, and the primary
+  // assigns their sequences.
   std::optional<pb::RequestIdentity> identity;
   // If set, it precedes each request to a primary, which is then valid only in
   // the current epoch.
@@ -79,7 +79,14 @@ enum class Admission : std::uint8_t {
   kTooFarAhead,
   kConflict,
   kExpired,
+  // See TimestampQuota.
+  kTimestampFull,
 };
+
+inline bool is_refusal(Admission admission) {
+  return admission != Admission::kAccepted &&
+         admission != Admission::kDuplicate;
+}
 
 // The value of the reading at `index` is stored again with this identity.
 struct Resend {

@@ -8,6 +8,7 @@
 #include "flow/flow_controller.h"
 #include "history/codec.h"
 #include "ingest/device_deaths.h"
+#include "ingest/timestamp_quota.h"
 #include "placement/placement.h"
 #include "replication/disk_health.h"
 
@@ -18,7 +19,7 @@ PrimaryAdmission::PrimaryAdmission(
     const ClusterClock& clock, const ReplicaStore& replicas,
     SegmentLoader& loader, LogWriter& writer, GateSources& gate_sources,
     MemoryAccount& memory, GrantRelay& grant_relay, GrantIssuer& grants,
-    std::function<void(const Reading&)> on_admitted)
+    std::function<void(const ReadingSet&)> on_admitted)
     : context_(context),
       view_(view),
       clock_(clock),
@@ -59,8 +60,14 @@ void PrimaryAdmission::admit_readings(const pb::AdmitRequest& message,
   if (message.has_watermark()) request.watermark = message.watermark();
   request.revision = message.revision();
   if (message.has_identity()) {
-    request.origin = SequenceAssigner::Origin::from_request(message.source(),
-                                                            message.identity());
+    const pb::RequestIdentity& identity = message.identity();
+    request.origin = {.source_hash = std::hash<std::string>()(message.source()),
+                      .is_outdated = identity.is_outdated()};
+    // A heartbeat with a wrong date would supersede all later ones.
+    if (identity.has_heartbeat_time() &&
+        identity.heartbeat_time() <= get_max_admissible_time()) {
+      request.origin->heartbeat_time = identity.heartbeat_time();
+    }
   }
   AdmissionQueue::Request queued{
       .reading_count = request.readings.size(),
@@ -149,23 +156,18 @@ void PrimaryAdmission::decide_request(Request pending) {
 void PrimaryAdmission::decide_readings(
     RequestId id, const std::vector<std::size_t>& positions) {
   Request& request = requests_.at(id);
-  std::vector<Reading> numbered_readings;
-  if (request.origin) {
-    numbered_readings = sequence_assigner_.assign_sequences(
-        request.readings, *request.origin, request.overlap,
-        [this](SensorIndex sensor) -> const ReadingSet& {
-          return get_tail(sensor).readings;
-        },
-        closed_time_);
-  }
-  const std::vector<Reading>& readings =
-      request.origin ? numbered_readings : request.readings;
-  Time deferred_time = kMaxTime;
+  std::vector<Reading> readings;
+  readings.reserve(positions.size());
+  for (const std::size_t position : positions)
+    readings.push_back(request.readings[position]);
+  const std::vector<MergedRun> runs = merge_with_tails(request, readings);
+  TimestampQuota quota(context_.model, readings.size());
   const Time floor = view_.get_retention_floor(context_.get_settings());
   ReadingSet admitted;
   std::map<SegmentId, std::vector<Lookup>> lookups;
-  for (const std::size_t position : positions) {
-    const Reading& reading = readings[position];
+  for (std::size_t index = 0; index < readings.size(); ++index) {
+    const std::size_t position = positions[index];
+    const Reading& reading = readings[index];
     if (reading.time < floor) continue;
     const LpIndex lp = context_.model.get_sensor_lp(reading.sensor);
     const Segment& tail = replicas_.find_replica(lp)->tail;
@@ -174,39 +176,35 @@ void PrimaryAdmission::decide_readings(
       // Grants commit, and so seal, a time before a wave closes it.
       close_time(tail.checkpoint.snapshot.time);
       lookups[context_.get_layout().find_segment(lp, reading.time)].push_back(
-          {position, reading});
+          {position, request.readings[position]});
     } else {
       request.admissions[position] =
           decide_reading(reading, tail.readings, admitted, request);
     }
-    const Admission admission = request.admissions[position];
-    if (admission == Admission::kAccepted &&
-        reading.time <= grants_.get_granted_time()) {
-      request.admissions[position] = Admission::kExpired;
+    if (request.admissions[position] != Admission::kAccepted) continue;
+    if (reading.time <= grants_.get_granted_time()) {
       request.deferred_positions.push_back(position);
-      deferred_time = std::min(deferred_time, reading.time);
-      continue;
+    } else if (quota.reserve_reading(lp, tail.readings, reading.time)) {
+      add_admitted_reading(request, position, reading, admitted);
+    } else {
+      request.admissions[position] = Admission::kTimestampFull;
     }
-    // Other values of a granted time may be deferred, and numbered again.
-    if (request.origin && admission != Admission::kTooFarAhead &&
-        (reading.time <= closed_time_ || reading.time > get_frozen_time())) {
-      const bool is_new_first_value = admission == Admission::kAccepted &&
-                                      request.readings[position].sequence == 0;
-      sequence_assigner_.record_reading(reading, is_new_first_value,
-                                        *request.origin, closed_time_);
+  }
+  for (const MergedRun& run : runs) {
+    const std::size_t position = positions[run.last_index];
+    const Reading& last = readings[run.last_index];
+    if (last.time > get_frozen_time()) {
+      restore_last_write(request, position, last, run, admitted);
+    } else if (last.time > closed_time_ &&
+               request.admissions[position] == Admission::kDuplicate) {
+      request.deferred_positions.push_back(position);
     }
-    if (admission != Admission::kAccepted) continue;
-    admitted.insert(reading);
-    if (resend_planner_.has_open_resends()) {
-      for (const Reading& resend : resend_planner_.plan_corrections(reading)) {
-        // The tail would ignore a second reading of one identity.
-        if (tail.readings.contains(resend) || admitted.contains(resend))
-          continue;
-        admitted.insert(resend);
-        request.resends.push_back({static_cast<std::uint32_t>(position),
-                                   resend.time, resend.sequence});
-      }
-    }
+  }
+  std::ranges::sort(request.deferred_positions);
+  Time deferred_time = kMaxTime;
+  for (const std::size_t position : request.deferred_positions) {
+    request.admissions[position] = Admission::kExpired;
+    deferred_time = std::min(deferred_time, request.readings[position].time);
   }
   for (const Reading& reading : admitted) {
     if (context_.model.model->is_silence_significant(reading.sensor)) {
@@ -232,6 +230,62 @@ void PrimaryAdmission::decide_readings(
   }
   // A duplicate or a conflict also waits: its original may not be durable yet.
   await_durable(id);
+}
+
+std::vector<MergedRun> PrimaryAdmission::merge_with_tails(
+    const Request& request, std::vector<Reading>& readings) {
+  if (!request.origin) return {};
+  for (const Reading& reading : readings)
+    write_order_.record_write(reading.sensor, *request.origin);
+  return assign_sequences(
+      readings,
+      [this](SensorIndex sensor) -> const ReadingSet& {
+        return get_tail(sensor).readings;
+      },
+      [&](SensorIndex sensor) { return is_superseded(request, sensor); });
+}
+
+void PrimaryAdmission::restore_last_write(Request& request,
+                                          std::size_t position,
+                                          const Reading& last,
+                                          const MergedRun& run,
+                                          ReadingSet& admitted) {
+  if (is_refusal(request.admissions[position]) ||
+      (request.is_outdated() && !run.has_new_values)) {
+    return;
+  }
+  Reading last_stored =
+      *std::prev(find_stored_run(get_tail(last.sensor).readings, last).last);
+  if (const ReadingRange added = find_stored_run(admitted, last);
+      added.first != added.last) {
+    last_stored = std::max(last_stored, *std::prev(added.last), ReadingOrder());
+  }
+  const std::optional<Reading> resend = resend_planner_.plan_restoration(
+      is_superseded(request, last.sensor) ? run.previous_value : last.value,
+      last_stored);
+  if (!resend) return;
+  request.resends.push_back(
+      {static_cast<std::uint32_t>(position), resend->time, resend->sequence});
+  add_admitted_reading(request, position, *resend, admitted);
+  resend_planner_.record_resend(*resend);
+}
+
+void PrimaryAdmission::add_admitted_reading(Request& request,
+                                            std::size_t position,
+                                            const Reading& reading,
+                                            ReadingSet& admitted) {
+  admitted.insert(reading);
+  if (!resend_planner_.has_open_resends()) return;
+  for (const Reading& resend : resend_planner_.plan_corrections(reading)) {
+    // The tail would ignore a second reading of one identity.
+    if (get_tail(resend.sensor).readings.contains(resend) ||
+        admitted.contains(resend)) {
+      continue;
+    }
+    admitted.insert(resend);
+    request.resends.push_back(
+        {static_cast<std::uint32_t>(position), resend.time, resend.sequence});
+  }
 }
 
 void PrimaryAdmission::decide_deferred_readings() {
@@ -282,7 +336,7 @@ void PrimaryAdmission::store_readings(const ReadingSet& readings) {
   TWINWARP_CHECK(readings.empty() ||
                  readings.begin()->time > grants_.get_granted_time());
   writer_.write_readings(readings);
-  for (const Reading& reading : readings) on_admitted_(reading);
+  if (!readings.empty()) on_admitted_(readings);
 }
 
 bool PrimaryAdmission::store_resends(Request& request) {
@@ -290,16 +344,15 @@ bool PrimaryAdmission::store_resends(Request& request) {
   std::vector<std::uint32_t> candidates = resend_planner_.select_candidates(
       readings, request.admissions, request.resend_options,
       /*includes_gate_events=*/request.origin.has_value());
+  // restore_last_write has decided the duplicates of an open time.
   std::erase_if(candidates, [&](std::uint32_t index) {
     return request.origin &&
-           sequence_assigner_.is_superseded(readings[index], *request.origin);
+           request.admissions[index] == Admission::kDuplicate &&
+           (readings[index].time > closed_time_ || request.is_outdated());
   });
   if (candidates.empty()) return false;
   std::map<LpIndex, std::vector<Reading>> lp_candidates;
   for (const std::uint32_t index : candidates) {
-    // A string has no room for an original time, and 0 is no event.
-    if (readings[index].value.get_type() == Value::Type::kString)
-      readings[index].value = Value::from_number(0);
     lp_candidates[context_.model.get_sensor_lp(readings[index].sensor)]
         .push_back(readings[index]);
   }
@@ -309,19 +362,18 @@ bool PrimaryAdmission::store_resends(Request& request) {
         search_histories(selected, replicas_.find_replica(lp)->tail));
   ReadingSet admitted;
   for (const std::uint32_t index : candidates) {
-    if (!resend_planner_.is_resendable(readings[index],
-                                       histories[readings[index].sensor])) {
+    const Reading& reading = readings[index];
+    const Admission admission = request.admissions[index];
+    const SensorHistory& history = histories[reading.sensor];
+    if (!resend_planner_.is_resendable(reading, admission, history) ||
+        (is_superseded(request, reading.sensor) && history.newest &&
+         history.newest->get_original_time() == reading.time)) {
       continue;
     }
-    const Segment& tail = get_tail(readings[index].sensor);
-    // If both times are closed, the source may have sent later requests.
-    const bool is_current =
-        readings[index].time > get_frozen_time() ||
-        request.watermark.value_or(kMinTime) >= get_frozen_time();
+    const Segment& tail = get_tail(reading.sensor);
     const std::optional<Reading> resend = ResendPlanner::plan_resend(
-        readings[index], request.admissions[index],
-        histories[readings[index].sensor], get_frozen_time(),
-        request.resend_options.is_ordered_by_arrival && is_current);
+        reading, admission, history, get_frozen_time(),
+        request.resend_options.is_ordered_by_arrival && !request.is_outdated());
     if (!resend || (resend->time > get_frozen_time() &&
                     (resend->time > time_limit_ || !has_sensor(*resend))))
       continue;
@@ -389,10 +441,6 @@ pb::FlowReport PrimaryAdmission::create_flow_report(bool is_disk_full) const {
   return report;
 }
 
-bool PrimaryAdmission::is_too_far_ahead(const Reading& reading) const {
-  return reading.time > clock_.get_time() + context_.get_settings().max_ahead();
-}
-
 Time PrimaryAdmission::set_time_limit(Time time) {
   time_limit_ = time;
   for (const LpIndex lp :
@@ -443,18 +491,20 @@ absl::Status PrimaryAdmission::check_request(
     return absl::FailedPreconditionError(
         fmt::format("node {} {}", context_.get_index(), reason));
   };
-  // Whether a later reading is too far ahead depends on an unconfirmed time.
-  const Time max_decidable_time = clock_.is_confirmed()
-                                      ? kMaxTime
-                                      : clock_.get_time() -
-                                            clock_.get_unconfirmed_lead() +
-                                            context_.get_settings().max_ahead();
+  // Between these times, max_ahead is exceeded only if this node's monotonic
+  // clock has jumped. The next wave decides that.
+  const Time max_admissible_time = get_max_admissible_time();
+  const Time max_undecidable_time =
+      clock_.is_confirmed()
+          ? clock_.get_time() + context_.get_settings().max_ahead()
+          : kMaxTime;
   for (const Reading& reading : readings) {
     const LpIndex lp = context_.model.get_sensor_lp(reading.sensor);
     if (get_primary(view_.configuration, lp) != context_.get_index()) {
       return refuse(fmt::format("is not the primary of LP {}", lp));
     }
-    if (reading.time > max_decidable_time) {
+    if (reading.time > max_admissible_time &&
+        reading.time <= max_undecidable_time) {
       return refuse("does not know the cluster's time yet");
     }
   }
@@ -482,7 +532,7 @@ Admission PrimaryAdmission::decide_reading(const Reading& reading,
         std::max(request.latest_refused_time, reading.time);
     return Admission::kTooLate;
   }
-  if (is_too_far_ahead(reading)) return Admission::kTooFarAhead;
+  if (reading.time > get_max_admissible_time()) return Admission::kTooFarAhead;
   return Admission::kAccepted;
 }
 
@@ -514,9 +564,9 @@ void PrimaryAdmission::decide_lookups(Request& request,
   std::vector<Reading> readings(lookups.size());
   std::ranges::transform(lookups, readings.begin(), &Lookup::reading);
   if (request.origin) {
-    readings = sequence_assigner_.assign_sequences(
-        std::move(readings), *request.origin, request.overlap,
-        [&](SensorIndex) -> const ReadingSet& { return stored; }, closed_time_);
+    assign_sequences(
+        readings, [&](SensorIndex) -> const ReadingSet& { return stored; },
+        /*is_superseded=*/[](SensorIndex) { return false; });
   }
   for (std::size_t index = 0; index < lookups.size(); ++index) {
     TWINWARP_CHECK(readings[index].time <= closed_time_);

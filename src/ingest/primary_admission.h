@@ -20,6 +20,7 @@
 #include "ingest/ingest.pb.h"
 #include "ingest/resend_planner.h"
 #include "ingest/sequence_assigner.h"
+#include "ingest/write_order.h"
 #include "replication/log_writer.h"
 #include "replication/segment_loader.h"
 
@@ -28,14 +29,14 @@ namespace twinwarp {
 // Decides the readings of a primary's LPs during one activated epoch.
 class PrimaryAdmission {
  public:
-  // view.configuration is the epoch's. `on_admitted` receives each new reading
-  // once it is in the tail of its replica.
+  // view.configuration is the epoch's. `on_admitted` receives new readings
+  // once they are in the tails of their replicas.
   PrimaryAdmission(const NodeContext& context, const ClusterView& view,
                    const ClusterClock& clock, const ReplicaStore& replicas,
                    SegmentLoader& loader, LogWriter& writer,
                    GateSources& gate_sources, MemoryAccount& memory,
                    GrantRelay& grant_relay, GrantIssuer& grants,
-                   std::function<void(const Reading&)> on_admitted);
+                   std::function<void(const ReadingSet&)> on_admitted);
 
   void admit_readings(const pb::AdmitRequest& message,
                       Callback<pb::AdmitReply> reply);
@@ -67,6 +68,8 @@ class PrimaryAdmission {
  private:
   using RequestId = std::uint64_t;
   struct Request {
+    bool is_outdated() const { return origin && origin->is_outdated; }
+
     Callback<pb::AdmitReply> reply;
     Time start_time = 0;
     std::vector<Admission> admissions;
@@ -82,13 +85,12 @@ class PrimaryAdmission {
     std::optional<Time> watermark;
     bool is_whole_batch = false;
     std::uint64_t source_version = 0;
-    // The new readings that wait for the revocation of a grant.
+    // The readings that wait for the revocation of a grant.
     std::vector<std::size_t> deferred_positions;
     std::vector<Resend> resends;
     std::uint32_t revision = 0;
     // Set if `readings` do not have the sequences under which they are stored.
-    std::optional<SequenceAssigner::Origin> origin;
-    std::optional<SequenceAssigner::Overlap> overlap;
+    std::optional<WriteOrigin> origin;
   };
   struct Lookup {
     std::size_t position = 0;
@@ -109,12 +111,30 @@ class PrimaryAdmission {
   void schedule_admission();
   void decide_request(Request pending);
   void decide_readings(RequestId id, const std::vector<std::size_t>& positions);
+  // Gives `readings` of `request` the sequences under which they are stored.
+  std::vector<MergedRun> merge_with_tails(const Request& request,
+                                          std::vector<Reading>& readings);
+  // Adds a resend to `admitted` unless the last write of `run` is its last
+  // stored value. `last` is the run's last reading, at `position` of `request`.
+  void restore_last_write(Request& request, std::size_t position,
+                          const Reading& last, const MergedRun& run,
+                          ReadingSet& admitted);
+  // Adds `reading` and the results of plan_corrections to `admitted`.
+  void add_admitted_reading(Request& request, std::size_t position,
+                            const Reading& reading, ReadingSet& admitted);
+  bool is_superseded(const Request& request, SensorIndex sensor) const {
+    return request.origin &&
+           write_order_.is_superseded(sensor, *request.origin);
+  }
   void decide_deferred_readings();
   // The latest time at which no reading can be stored now.
   Time get_frozen_time() const {
     return std::max(closed_time_, grants_.get_granted_time());
   }
-  bool is_too_far_ahead(const Reading& reading) const;
+  // A jump of this node's monotonic clock does not raise it.
+  Time get_max_admissible_time() const {
+    return clock_.get_earliest_time() + context_.get_settings().max_ahead();
+  }
   absl::Status check_revision(const Request& request) const;
   // Whether the sensor of a resend or an outage exists at its time.
   bool has_sensor(const Reading& generated) const;
@@ -138,9 +158,9 @@ class PrimaryAdmission {
   GateSources& gate_sources_;
   GrantRelay& grant_relay_;
   GrantIssuer& grants_;
-  const std::function<void(const Reading&)> on_admitted_;
+  const std::function<void(const ReadingSet&)> on_admitted_;
   ResendPlanner resend_planner_;
-  SequenceAssigner sequence_assigner_{context_.model};
+  WriteOrder write_order_;
   AdmissionQueue queue_;
   AdmissionPacer pacer_;
   bool is_admission_scheduled_ = false;

@@ -13,11 +13,18 @@ bool has_bad_quality(const Reading& reading) {
   return reading.value.get_type() == Value::Type::kBadQuality;
 }
 
+Value create_resent_value(const Reading& reading) {
+  // A string has no room for an original time, and 0 is no event.
+  const bool is_string = reading.value.get_type() == Value::Type::kString;
+  return (is_string ? Value::from_number(0) : reading.value)
+      .with_original_time(reading.time);
+}
+
 // Returns the first resend of `reading` at or after `time` that follows `last`.
 Reading create_resend(const Reading& reading, Time time,
                       const std::optional<Reading>& last) {
   Reading resend{time, reading.sensor, kFirstResendSequence,
-                 reading.value.with_original_time(reading.time)};
+                 create_resent_value(reading)};
   if (last && !ReadingOrder()(*last, resend)) {
     const bool has_free_sequence = last->sequence < kLostHoldSequence - 1;
     resend.time = last->time + (has_free_sequence ? 0 : 1);
@@ -51,8 +58,7 @@ SensorHistories search_histories(std::span<const Reading> candidates,
          history.newest->is_outdated_by(stored.get_original_time()))) {
       history.newest = stored;
     }
-    if (stored.value == candidate.value.with_original_time(candidate.time))
-      history.resend = stored;
+    if (stored.value == create_resent_value(candidate)) history.resend = stored;
     if (history.resend || stored.time < candidate.time)
       pending.erase(stored.sensor);
     return !pending.empty();
@@ -68,6 +74,11 @@ SensorHistories search_histories(std::span<const Reading> candidates,
 std::vector<std::uint32_t> select_newest_readings(
     std::span<const Reading> readings, std::span<const Admission> admissions,
     ResendOptions options) {
+  const auto get_order = [&](std::uint32_t index) {
+    return std::pair(readings[index].time, options.is_ordered_by_arrival
+                                               ? index
+                                               : readings[index].sequence);
+  };
   std::map<SensorIndex, std::uint32_t> newest_indexes;
   for (std::uint32_t index = 0; index < readings.size(); ++index) {
     const Admission admission = admissions[index];
@@ -79,15 +90,13 @@ std::vector<std::uint32_t> select_newest_readings(
     }
     std::uint32_t& newest_index =
         newest_indexes.try_emplace(readings[index].sensor, index).first->second;
-    if (!ReadingOrder()(readings[index], readings[newest_index])) {
-      newest_index = index;
-    }
+    if (get_order(index) >= get_order(newest_index)) newest_index = index;
   }
   for (std::uint32_t index = 0; index < readings.size(); ++index) {
     const auto entry = newest_indexes.find(readings[index].sensor);
     if (entry != newest_indexes.end() && entry->second < index &&
         readings[index].time == readings[entry->second].time &&
-        readings[index].sequence >= readings[entry->second].sequence) {
+        get_order(index) >= get_order(entry->second)) {
       newest_indexes.erase(entry);
     }
   }
@@ -111,13 +120,15 @@ std::vector<std::uint32_t> ResendPlanner::select_candidates(
   return indexes;
 }
 
-bool ResendPlanner::is_resendable(const Reading& candidate,
+bool ResendPlanner::is_resendable(const Reading& candidate, Admission admission,
                                   const SensorHistory& history) const {
   if (is_repeatable(candidate)) return true;
   const std::optional<Reading>& newest = history.newest;
   // A retry reports the resend of its first attempt.
   return newest && newest->get_original_time() == candidate.time &&
-         (has_bad_quality(*newest) || newest == history.resend);
+         (has_bad_quality(*newest) || newest == history.resend ||
+          (admission == Admission::kDuplicate &&
+           is_restorable(candidate, *newest)));
 }
 
 std::optional<Reading> ResendPlanner::plan_resend(const Reading& candidate,
@@ -130,7 +141,8 @@ std::optional<Reading> ResendPlanner::plan_resend(const Reading& candidate,
   const bool is_duplicate = admission == Admission::kDuplicate;
   if (newest && newest->get_original_time() == candidate.time) {
     const bool has_other_value =
-        newest->value.without_original_time() != candidate.value;
+        newest->value != candidate.value &&
+        newest->value != create_resent_value(candidate);
     // Of two values with one timestamp the later arrival counts, unless it is a
     // retry or has the lower sequence.
     const bool is_replacement =
@@ -144,6 +156,17 @@ std::optional<Reading> ResendPlanner::plan_resend(const Reading& candidate,
   }
   return create_resend(candidate, std::max(closed_time + 1, candidate.time),
                        last);
+}
+
+std::optional<Reading> ResendPlanner::plan_restoration(
+    const Value& value, const Reading& last) const {
+  const Reading reading{last.time, last.sensor, 0, value};
+  if (value == last.value.without_original_time() ||
+      !is_restorable(reading, last)) {
+    return std::nullopt;
+  }
+  const Reading resend = create_resend(reading, last.time, last);
+  return resend.time == last.time ? std::optional(resend) : std::nullopt;
 }
 
 void ResendPlanner::record_resend(const Reading& resend) {
@@ -172,7 +195,9 @@ std::vector<Reading> ResendPlanner::plan_corrections(const Reading& reading) {
     Reading& resend = entry->second;
     if (resend.get_original_time() <= reading.time &&
         (is_repeatable(reading) ||
-         (is_count(reading) && !has_bad_quality(resend)))) {
+         (is_count(reading) && !has_bad_quality(resend)) ||
+         (is_bit(reading) && is_bit(resend) &&
+          reading.value.get_number() != resend.value.get_number()))) {
       resend =
           corrections.emplace_back(create_resend(reading, resend.time, resend));
     }
@@ -183,6 +208,23 @@ std::vector<Reading> ResendPlanner::plan_corrections(const Reading& reading) {
 bool ResendPlanner::is_count(const Reading& reading) const {
   return reading.value.get_type() != Value::Type::kString &&
          model_.model->is_counter_sensor(reading.sensor);
+}
+
+bool ResendPlanner::is_bit(const Reading& reading) const {
+  return reading.value.get_type() != Value::Type::kString &&
+         !has_bad_quality(reading) && !is_count(reading) &&
+         model_.model->is_silence_significant(reading.sensor) &&
+         (reading.value.get_number() == 0 || reading.value.get_number() == 1);
+}
+
+bool ResendPlanner::is_restorable(const Reading& reading,
+                                  const Reading& last) const {
+  if (is_repeatable(reading)) return true;
+  if (has_bad_quality(last))
+    return model_.model->is_silence_significant(reading.sensor);
+  // After a resent 0, the next sample of a bit that has stayed 1 would count.
+  return is_bit(reading) &&
+         (reading.value.get_number() == 0 || last.value.is_resent());
 }
 
 bool ResendPlanner::is_repeatable(const Reading& reading) const {

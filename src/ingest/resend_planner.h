@@ -49,9 +49,10 @@ class ResendPlanner {
       std::span<const Reading> readings, std::span<const Admission> admissions,
       ResendOptions options, bool includes_gate_events) const;
 
-  // A count or an event is resent only to end bad quality with its own
+  // A state, bad quality and a duplicate 0 of a bit can be resent. A count or
+  // an event can only end bad quality, or undo a resent 0, with its own
   // timestamp.
-  bool is_resendable(const Reading& candidate,
+  bool is_resendable(const Reading& candidate, Admission admission,
                      const SensorHistory& history) const;
 
   // Returns the resend of `candidate`, which an earlier attempt may have put in
@@ -62,6 +63,11 @@ class ResendPlanner {
                                             const SensorHistory& history,
                                             Time closed_time,
                                             bool is_ordered_by_arrival);
+
+  // Returns the resend that makes the stored `value` follow `last`, the last
+  // reading of its sensor and time, if one is needed and allowed.
+  std::optional<Reading> plan_restoration(const Value& value,
+                                          const Reading& last) const;
 
   // Records a stored resend whose time is not closed.
   void record_resend(const Reading& resend);
@@ -78,7 +84,12 @@ class ResendPlanner {
 
  private:
   bool is_count(const Reading& reading) const;
+  // A 0 or 1 of a gate that is no counter.
+  bool is_bit(const Reading& reading) const;
   bool is_repeatable(const Reading& reading) const;
+  // Whether the stored `reading` may be repeated after `last`, which has the
+  // same original time.
+  bool is_restorable(const Reading& reading, const Reading& last) const;
 
   const PartitionedModel& model_;
   // The last resend of each sensor and time.

@@ -359,6 +359,10 @@ void TimeWarpEngine::reserve_memory(Time time, std::size_t bytes) {
   implementation_->reserve_bytes_ = bytes;
 }
 
+void TimeWarpEngine::roll_back_after(Time time) {
+  implementation_->roll_back_after(time);
+}
+
 bool TimeWarpEngine::has_pending_event(Time horizon) {
   const QueueEntry* first = implementation_->queue_.find_first();
   return first != nullptr && first->time <= horizon;

@@ -140,6 +140,8 @@ class TimeWarpEngine {
   Time get_unexported_time() const;
   // Events through `time` may use `bytes` more than memory_budget_bytes.
   void reserve_memory(Time time, std::size_t bytes);
+  // Undoes the events after `time`. Requires: time >= the committed time.
+  void roll_back_after(Time time);
   // After run_events(horizon) has run nothing: whether that is for lack of
   // memory.
   bool has_pending_event(Time horizon);

@@ -19,8 +19,16 @@ constexpr std::size_t kMaxCachedReadingCount = 160'000;
 constexpr std::size_t kMinUncommittedBytes = 16 << 20;
 // A chunk of changes or events takes about 200 bytes even when it is spilled.
 constexpr std::size_t kMinPackedChunkBytes = 2 << 10;
+// Packing ends the heap pressure before its cause ends, so it outlasts that.
+constexpr Duration kPressureReleaseDelay = 3 * kSecond;
 
 }  // namespace
+
+void TailMemory::set_heap_pressure(bool has_pressure) {
+  has_heap_pressure_ = has_pressure;
+  if (has_pressure)
+    pressure_end_time_ = context_.get_running_time() + kPressureReleaseDelay;
+}
 
 void TailMemory::limit_caches() {
   const std::size_t fill_count = ReadingChunk::get_cache_fill_count();
@@ -59,17 +67,28 @@ void TailMemory::pack_excess(std::size_t reading_count, Time commit_time,
   // Packing costs CPU time, so only the excess is packed. Once most readings
   // are packed in the end, a lower limit adds little to the cost.
   const std::size_t fifth_bytes = context_.memory_budget_bytes / 5;
+  const bool has_recent_pressure =
+      context_.get_running_time() < pressure_end_time_;
   const std::size_t limit_bytes =
-      reading_count * kBytesPerReading > 3 * fifth_bytes ? fifth_bytes
-                                                         : 2 * fifth_bytes;
+      has_recent_pressure || reading_count * kBytesPerReading > 3 * fifth_bytes
+          ? fifth_bytes
+          : 2 * fifth_bytes;
   const std::size_t estimated_bytes =
       get_total_bytes(reading_count) + get_unreported_bytes(reading_count);
   const bool is_large = estimated_bytes > limit_bytes;
   // Uncommitted readings stay unpacked until they have left no room in the
   // MemoryAccount. That slows every source but the one that commit waits for.
+  // Its readings can fill the heap, so under heap pressure they are packed too.
   const bool packs_uncommitted =
-      estimated_bytes > std::max(4 * fifth_bytes, kMinUncommittedBytes);
-  std::size_t chunk_allowance = is_large ? kMaxChunksPerStep : 0;
+      estimated_bytes >
+      std::max(has_recent_pressure ? 0 : 4 * fifth_bytes, kMinUncommittedBytes);
+  // A backlog unpacks the readings of all other sources in its interval.
+  const bool is_packing_behind =
+      get_unpacked_bytes(reading_count) > limit_bytes + fifth_bytes / 4;
+  std::size_t chunk_allowance =
+      is_large ? kMaxChunksPerStep *
+                     (has_recent_pressure && is_packing_behind ? 8 : 1)
+               : 0;
   // Admission does not slow the changes down, so packing must keep up with
   // them.
   std::size_t weight_allowance =

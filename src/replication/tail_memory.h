@@ -33,9 +33,7 @@ class TailMemory {
   // frees them.
   std::size_t get_used_bytes(std::size_t reading_count) const;
 
-  void set_heap_pressure(bool has_pressure) {
-    has_heap_pressure_ = has_pressure;
-  }
+  void set_heap_pressure(bool has_pressure);
   // Under MemoryAccount::has_heap_pressure, unpacked readings are assumed to
   // take their size again, so they are packed and slow their sources sooner.
   std::size_t get_unreported_bytes(std::size_t reading_count) const {
@@ -60,6 +58,8 @@ class TailMemory {
   std::vector<TailSize> sizes_;
   TailSize total_size_;
   bool has_heap_pressure_ = false;
+  // The running time until which packing assumes heap pressure.
+  Time pressure_end_time_ = kMinTime;
   std::size_t dropped_fill_count_ = 0;
   LpIndex next_lp_ = 0;
 };

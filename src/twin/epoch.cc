@@ -21,10 +21,10 @@ Epoch::Active::Active(Epoch& epoch)
                 epoch.state_.replicas, epoch.state_.loader, writer,
                 epoch.state_.gate_sources, epoch.state_.memory,
                 epoch.state_.grant_relay, grants,
-                [&epoch](const Reading& reading) {
-                  ++epoch.statistics_.admitted_reading_count;
+                [&epoch](const ReadingSet& readings) {
+                  epoch.statistics_.admitted_reading_count += readings.size();
                   epoch.has_new_readings_ = true;
-                  epoch.timeline_->add_reading(reading);
+                  epoch.timeline_->add_readings(readings);
                 }),
       maintainer(epoch.context_, epoch.state_.view, epoch.state_.replicas,
                  epoch.state_.segments, epoch.state_.loader,

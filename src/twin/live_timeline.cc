@@ -95,6 +95,7 @@ LiveTimeline::LiveTimeline(const NodeContext& context,
       closed_time_(snapshot.time),
       covered_time_(snapshot.time),
       horizon_(snapshot.time),
+      loaded_time_(snapshot.time),
       window_(window),
       problems_(*model_->model, snapshot),
       engine_(*model_->model, std::move(snapshot),
@@ -105,10 +106,39 @@ LiveTimeline::LiveTimeline(const NodeContext& context,
   window.start_engine();
 }
 
-void LiveTimeline::add_reading(const Reading& reading) {
-  if (reading.time <= horizon_ && is_executable(reading))
-    engine_.add_reading(reading);
-  unbatched_reading_time_ = std::min(unbatched_reading_time_, reading.time);
+void LiveTimeline::add_readings(const ReadingSet& readings) {
+  const Time first_time = readings.begin()->time;
+  if (first_time <= loaded_time_ && is_engine_full())
+    postpone_readings(readings);
+  for (const Reading& reading : get_readings_through(readings, loaded_time_)) {
+    if (is_executable(reading)) engine_.add_reading(reading);
+  }
+  unbatched_reading_time_ = std::min(unbatched_reading_time_, first_time);
+}
+
+bool LiveTimeline::is_engine_full() const {
+  if (!is_memory_short()) return false;
+  std::size_t count = preloaded_readings_.size();
+  for (const LpIndex lp : lps_) {
+    const ReadingSet& readings = replicas_.find_replica(lp)->tail.readings;
+    count += readings.count_before(find_reading_after(readings, loaded_time_)) -
+             readings.count_before(find_reading_after(readings, final_time_));
+  }
+  return count * kBytesPerQueuedReading > get_engine_budget(context_);
+}
+
+void LiveTimeline::postpone_readings(const ReadingSet& readings) {
+  const Time time = readings.begin()->time - 1;
+  for (const LpIndex lp : lps_) {
+    for (const Reading& reading :
+         get_readings_after(replicas_.find_replica(lp)->tail.readings, time)) {
+      if (reading.time > loaded_time_) break;
+      if (!readings.contains(reading)) preloaded_readings_.insert(reading);
+    }
+  }
+  loaded_time_ = time;
+  // Each postponed reading would otherwise traverse all later executions.
+  engine_.roll_back_after(time);
 }
 
 // A reading needs a later batch even if it changes no history, because only the
@@ -168,7 +198,7 @@ Time LiveTimeline::limit_step_end(Time max_time) const {
     const ReadingSet& readings = replicas_.find_replica(lp)->tail.readings;
     if (readings.size() <= max_count) continue;
     std::size_t count = 0;
-    for (const Reading& reading : get_readings_after(readings, horizon_)) {
+    for (const Reading& reading : get_readings_after(readings, loaded_time_)) {
       if (reading.time >= max_time) break;
       if (++count == max_count) max_time = reading.time;
     }
@@ -176,10 +206,43 @@ Time LiveTimeline::limit_step_end(Time max_time) const {
   return max_time;
 }
 
+std::size_t LiveTimeline::load_readings(Time time) {
+  std::size_t total_count = 0;
+  for (std::size_t position = 0; position < lps_.size(); ++position) {
+    std::size_t count = 0;
+    for (const Reading& reading : get_readings_after(
+             replicas_.find_replica(lps_[position])->tail.readings,
+             loaded_time_)) {
+      if (reading.time > time || !is_executable(reading)) break;
+      if (!preloaded_readings_.contains(reading)) engine_.add_reading(reading);
+      ++count;
+    }
+    total_count += count;
+    if (recorder_ && count > 0) recorder_->count_readings(position, count);
+  }
+  if (!preloaded_readings_.empty()) {
+    preloaded_readings_.erase_prefix(
+        find_reading_after(preloaded_readings_, time));
+  }
+  loaded_time_ = time;
+  return total_count;
+}
+
+bool LiveTimeline::load_postponed_readings() {
+  // No reading can precede those of a closed time, so their commit frees
+  // memory.
+  const Time max_time =
+      is_engine_full() ? std::min(closed_time_, horizon_) : horizon_;
+  if (max_time <= loaded_time_) return false;
+  load_readings(limit_step_end(max_time));
+  return true;
+}
+
 // The engine's queue so holds one step's readings, however long the backlog.
 bool LiveTimeline::advance_horizon() {
   // More queued readings would leave even less memory for executing them.
-  if (lps_.empty() || engine_.has_pending_event(horizon_)) return false;
+  if (lps_.empty() || engine_.has_pending_event(loaded_time_)) return false;
+  if (loaded_time_ < horizon_) return load_postponed_readings();
   if (horizon_ >= get_bulk_limit()) return false;
   const Time now = clock_.get_time();
   const Time limit =
@@ -195,18 +258,7 @@ bool LiveTimeline::advance_horizon() {
     return false;
   }
   target = limit_step_end(target);
-  step_reading_count_ = 0;
-  for (std::size_t position = 0; position < lps_.size(); ++position) {
-    std::size_t count = 0;
-    for (const Reading& reading : get_readings_after(
-             replicas_.find_replica(lps_[position])->tail.readings, horizon_)) {
-      if (reading.time > target || !is_executable(reading)) break;
-      engine_.add_reading(reading);
-      ++count;
-    }
-    step_reading_count_ += count;
-    if (recorder_ && count > 0) recorder_->count_readings(position, count);
-  }
+  step_reading_count_ = load_readings(target);
   const std::uint64_t executed_count = engine_.get_statistics().executed_count;
   if (horizon_ >= covered_time_) {
     steps_.emplace_back(horizon_, executed_count - step_start_count_);
@@ -217,7 +269,7 @@ bool LiveTimeline::advance_horizon() {
 }
 
 Time LiveTimeline::get_execution_limit() const {
-  const Time limit = std::min(horizon_, get_bulk_limit());
+  const Time limit = std::min(loaded_time_, get_bulk_limit());
   return context_.has_unbounded_optimism
              ? limit
              : std::min(limit, final_time_ + window_.get_width());
@@ -362,6 +414,7 @@ GvtReport LiveTimeline::report_gvt(std::uint64_t wave, Time close_time) {
   GvtReport report = engine_.report_gvt(wave, close_time + 1);
   report.merge({.minimum_time = get_unbatched_time()});
   if (recorder_) report.merge({.minimum_time = horizon_ + 1});
+  report.merge({.minimum_time = get_postponed_time()});
   return report;
 }
 

@@ -20,7 +20,7 @@ namespace twinwarp {
 
 // Simulates the LPs of which this node is the primary, for one epoch, a little
 // ahead of wall-clock. The readings stay in the replicas' tails, and enter the
-// engine only when the horizon reaches them.
+// engine, oldest first, only when the horizon reaches them and it has room.
 class LiveTimeline {
  public:
   // Starts from `snapshot`, the committed state of the installed replicas.
@@ -29,8 +29,8 @@ class LiveTimeline {
                const ReplicaStore& replicas, const ClusterClock& clock,
                EventLinks& links, CatchUpWindow& window, Snapshot snapshot);
 
-  // Call for each reading that is added to a tail.
-  void add_reading(const Reading& reading);
+  // Call with the readings that were added to the tails since the last call.
+  void add_readings(const ReadingSet& readings);
   // No further reading at or before `time` will be added.
   // `is_bulk` is that of the wave.
   void close_time(Time time, bool is_bulk);
@@ -60,7 +60,8 @@ class LiveTimeline {
   // Everything before this time is executed and in the written batches.
   Time get_unfinished_time() {
     if (is_bulk()) return replicas_.get_commit_time() + 1;
-    return std::min(engine_.get_pending_time(), get_unbatched_time());
+    return std::min({engine_.get_pending_time(), get_unbatched_time(),
+                     get_postponed_time()});
   }
   // Writes what a bulk step has finished. Call it after each slice.
   void write_spans(LogWriter& writer);
@@ -104,8 +105,21 @@ class LiveTimeline {
   bool is_executable(const Reading& reading) const {
     return reading.time <= get_version_end_time(context_.genesis, version_);
   }
-  // Returns `max_time`, or less if a step to it would have too many readings.
+  // Whether the engine has its share of readings, or more.
+  bool is_engine_full() const;
+  // Lowers loaded_time_ to before `readings`, which stay in the tails.
+  void postpone_readings(const ReadingSet& readings);
+  // A lower bound on the times of postponed readings; kMaxTime without any.
+  Time get_postponed_time() const {
+    return loaded_time_ < horizon_ ? loaded_time_ + 1 : kMaxTime;
+  }
+  // Returns `max_time`, or less if a step from loaded_time_ to it would have
+  // too many readings.
   Time limit_step_end(Time max_time) const;
+  // Adds the readings through `time` to the engine, and returns their number.
+  std::size_t load_readings(Time time);
+  // Adds one step of postponed readings to the engine, if it has room.
+  bool load_postponed_readings();
   // Adds one step of readings to the engine, if it may run that far.
   bool advance_horizon();
   // The time through which events may be executed now.
@@ -132,8 +146,12 @@ class LiveTimeline {
   Time covered_time_;
   // The earliest reading since the last history batch.
   Time unbatched_reading_time_ = kMaxTime;
-  // The engine has every reading through this time.
+  // How far the timeline has been extended. It never falls.
   Time horizon_;
+  // The engine has every reading through this time, which is at most horizon_.
+  Time loaded_time_;
+  // The readings after loaded_time_ that the engine has.
+  ReadingSet preloaded_readings_;
   // The earlier horizons after covered_time_, with the events executed in each.
   std::deque<std::pair<Time, std::uint64_t>> steps_;
   std::uint64_t step_start_count_ = 0;

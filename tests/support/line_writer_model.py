@@ -1,21 +1,13 @@
-"""Measures lost and repeated values of seeded line protocol writers.
+"""Seeded line protocol writers, and what the cluster must store for their requests.
 
-Prints, for each profile, how many runs (the values of one sensor and timestamp) the
-cluster of TWINWARP_BINARY stores wrongly. --output saves the error of each run, and
---baseline compares with such a file. See journal/line-protocol-identity.md.
+A run is the values of one sensor and timestamp. docs/telegraf.md has the two rules.
 """
 
-import argparse
 import itertools
-import json
 import random
-import tempfile
-import time
 from collections import Counter, defaultdict
-from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
-from ingest_support import MILLISECOND, SECOND, export_readings
+from ingest_support import MILLISECOND, SECOND
 from local_cluster import LocalCluster
 
 # A retry adds the newer lines ("prefix"), and may overtake its first attempt
@@ -24,16 +16,14 @@ from local_cluster import LocalCluster
 RETRY_MODES = ("none", "prefix", "delayed", "split", "sorted", "regrouped")
 PRECISIONS = {"1s": SECOND, "10ms": 10 * MILLISECOND, "unique": SECOND}
 HEARTBEAT_MODES = ("absent", "rounded", "fine")
-WRITERS_PER_PROFILE = 8
+PROFILES = list(itertools.product(RETRY_MODES, PRECISIONS, HEARTBEAT_MODES))
 FLUSHES_PER_TIMESTAMP = 4
-FLUSH_COUNT = 24
-FAULT_FLUSH_INDEXES = (6, 18)
+FLUSH_COUNT = 12
 FAILURE_PROBABILITY = 0.25
 # Of a failed request.
 DELIVERY_PROBABILITY = 0.7
-TIMESTAMP_LEAD_SECONDS = 40
 
-RunErrors = dict[str, str | None]
+RunKey = tuple[str, int]
 
 
 class Writer:
@@ -48,7 +38,9 @@ class Writer:
         self.lines: list[str] = []
         self.delayed_lines: list[str] = []
         self.has_failed = False
-        self.expected_runs: dict[tuple[str, int], list[int]] = defaultdict(list)
+        self.expected_counts: dict[RunKey, Counter[int]] = defaultdict(Counter)
+        self.expected_states: dict[RunKey, int] = {}
+        self.newest_heartbeats = dict.fromkeys(self.values, 0)
 
     def append_lines(self, flush_index: int, start_time: int) -> None:
         time_index = 1 + flush_index // FLUSHES_PER_TIMESTAMP
@@ -58,7 +50,6 @@ class Writer:
             sensor = self.random.choice(list(self.values))
             self.values[sensor] ^= 1
             time_ns = fine_time + index if self.precision == "unique" else rounded_time
-            self.expected_runs[sensor, time_ns].append(self.values[sensor])
             self.lines.append(
                 f"opcua,sensor={sensor} value={self.values[sensor]}i {time_ns}"
             )
@@ -85,8 +76,26 @@ class Writer:
             body = "\n".join(lines).encode()
             response = cluster.send_until_decided("POST", "/api/v2/write", body)
             assert response.status == 204, response.body
+            self.update_expectations(lines)
         if not self.has_failed:
             self.lines = []
+
+    def update_expectations(self, lines: list[str]) -> None:
+        runs = defaultdict(list)
+        heartbeat = 0
+        for series, field, timestamp in map(str.split, lines):
+            if series == "twinwarp_heartbeat":
+                heartbeat = max(heartbeat, int(timestamp))
+            else:
+                runs[series.split("=")[1], int(timestamp)].append(int(field[-2]))
+        for key, values in runs.items():
+            self.expected_counts[key] |= Counter(
+                value for value, _ in itertools.groupby(values)
+            )
+            newest = max(self.newest_heartbeats[key[0]], heartbeat)
+            self.newest_heartbeats[key[0]] = newest
+            if heartbeat in (0, newest) or key not in self.expected_states:
+                self.expected_states[key] = values[-1]
 
 
 def create_plant(writers: list[Writer]) -> dict[str, object]:
@@ -103,77 +112,3 @@ def create_plant(writers: list[Writer]) -> dict[str, object]:
         for field, kind in (("fault", "fault"), ("bit", "analog"))
     ]
     return {"format": 1, "objects": objects, "sensors": sensors}
-
-
-def run_writers(
-    cluster: LocalCluster, writers: list[Writer], fault: str | None
-) -> RunErrors:
-    """Returns the error of each run, by its profile, sensor and relative time."""
-    start_time = (int(time.time()) + TIMESTAMP_LEAD_SECONDS) * SECOND
-    with ThreadPoolExecutor(16) as executor:
-        for flush_index in range(FLUSH_COUNT):
-            if flush_index in FAULT_FLUSH_INDEXES and fault == "restart":
-                cluster.stop()
-                cluster.start()
-            if flush_index in FAULT_FLUSH_INDEXES and fault == "failover":
-                cluster.kill_node(4 - FAULT_FLUSH_INDEXES.index(flush_index))
-            for writer in writers:
-                writer.append_lines(flush_index, start_time)
-            list(executor.map(lambda writer: writer.flush_lines(cluster), writers))
-    for writer in writers:
-        writer.flush_lines(cluster, may_fail=False)
-    assert time.time_ns() < start_time, "the requests outlasted TIMESTAMP_LEAD_SECONDS"
-    end_time = start_time + (FLUSH_COUNT // FLUSHES_PER_TIMESTAMP + 1) * SECOND
-    stored_runs = defaultdict(list)
-    for sensor, time_ns, value in export_readings(cluster, start_time, end_time):
-        stored_runs[sensor, time_ns].append(value)
-    errors = {}
-    for writer in writers:
-        for (sensor, time_ns), expected in writer.expected_runs.items():
-            stored = stored_runs[sensor, time_ns]
-            error = "repeated" if len(stored) > len(expected) else "lost"
-            key = f"{' '.join(writer.profile)}/{sensor}/{time_ns - start_time}"
-            errors[key] = None if stored == expected else error
-    return errors
-
-
-def print_counts(errors: RunErrors, baseline_errors: RunErrors) -> None:
-    counts: dict[str, Counter[str | None]] = defaultdict(Counter)
-    for key, error in errors.items():
-        profile_counts = counts[key.split("/")[0]]
-        profile_counts.update(["runs", error])
-        profile_counts["fixed"] += bool(baseline_errors[key] and not error)
-        profile_counts["regressed"] += bool(error and not baseline_errors[key])
-    columns = ("runs", "lost", "repeated", "fixed", "regressed")
-    for profile, profile_counts in counts.items():
-        print(f"{profile:25}", *(f"{name}={profile_counts[name]}" for name in columns))
-
-
-def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--seed", type=int, default=1)
-    parser.add_argument("--fault", choices=("restart", "failover"))
-    parser.add_argument("--output", type=Path)
-    parser.add_argument("--baseline", type=Path)
-    arguments = parser.parse_args()
-    profiles = list(itertools.product(RETRY_MODES, PRECISIONS, HEARTBEAT_MODES))
-    writers = [
-        Writer(f"w{index}", profile, arguments.seed)
-        for index, profile in enumerate(profiles * WRITERS_PER_PROFILE)
-    ]
-    with tempfile.TemporaryDirectory() as directory:
-        plant_path = Path(directory) / "plant.json"
-        plant_path.write_text(json.dumps(create_plant(writers)))
-        node_count = 5 if arguments.fault == "failover" else 1
-        with LocalCluster(
-            Path(directory) / "cluster", plant_path, node_count=node_count
-        ) as cluster:
-            errors = run_writers(cluster, writers, arguments.fault)
-    if arguments.output:
-        arguments.output.write_text(json.dumps(errors))
-    baseline = arguments.baseline
-    print_counts(errors, json.loads(baseline.read_text()) if baseline else errors)
-
-
-if __name__ == "__main__":
-    main()

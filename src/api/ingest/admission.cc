@@ -16,8 +16,10 @@
 #include "flow/overload_error.h"
 #include "http/limits.h"
 #include "http/request_parsing.h"
+#include "ingest/device_deaths.h"
 #include "ingest/disorder_watermark.h"
 #include "ingest/resend_planner.h"
+#include "ingest/timestamp_quota.h"
 #include "plant/definition/sensors.h"
 
 namespace twinwarp {
@@ -29,11 +31,6 @@ constexpr Duration kSliceInterval = 2 * kMillisecond;
 constexpr std::size_t kBytesPerPendingReading = 512;
 // More refusals than this are described on a worker thread.
 constexpr std::size_t kMaxInlineRefusalCount = 128;
-
-bool is_refusal(Admission admission) {
-  return admission != Admission::kAccepted &&
-         admission != Admission::kDuplicate;
-}
 
 bool is_holding_request(const IngestRequest& request) {
   return request.is_holding || request.watermark || request.max_disorder;
@@ -210,8 +207,10 @@ void add_named_reading(const plant::PlantDefinition& plant,
              !status.ok()) {
     request.add_invalid(index, std::string(status.message()));
   } else {
-    request.readings.push_back(
-        {time, *sensor_index, sequence, value.without_original_time()});
+    Reading reading{time, *sensor_index, sequence, value};
+    if (!is_device_death(reading))
+      reading.value = value.without_original_time();
+    request.readings.push_back(reading);
     request.indexes.push_back(index);
   }
 }
@@ -393,8 +392,6 @@ void ReadingAdmission::submit_resends(
   if (!options.resends_late_states && !options.resends_quality_changes)
     return finish_submission(submission);
   submission->resend_options = options;
-  if (auto& identity = submission->request.identity)
-    identity->set_is_resubmitted(true);
   workers_.run_task(
       [submission, options] {
         return select_newest_readings(submission->request.readings,
@@ -484,6 +481,12 @@ Refusal ReadingAdmission::describe_refusal(const Submission& submission,
           fmt::format("a reading with this sensor, time and sequence={} has "
                       "another value",
                       reading.sequence));
+    case Admission::kTimestampFull:
+      return create_refusal(
+          RefusalCode::kInvalid,
+          fmt::format("the sensor's LP has reached its limit of readings with "
+                      "this time, which is its sensor count plus {}",
+                      kMaxExtraReadingsPerTimestamp));
     default:
       return create_refusal(RefusalCode::kExpired,
                             "time is before the retained history");

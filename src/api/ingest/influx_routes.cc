@@ -8,7 +8,7 @@
 #include <nlohmann/json.hpp>
 
 #include "absl/strings/str_split.h"
-#include "api/ingest/reading_slices.h"
+#include "api/ingest/heartbeat_table.h"
 #include "api/ingest/series_claims.h"
 #include "api/request_guard.h"
 #include "api/routes.h"
@@ -16,6 +16,7 @@
 #include "formats/line_protocol/line_protocol_decoder.h"
 #include "formats/series/influx_series.h"
 #include "http/request_parsing.h"
+#include "ingest/sequence_assigner.h"
 
 // The write endpoint of InfluxDB v2. Telegraf resends a batch in halves after
 // 413, repeats it after 401, 403, 429 or 5xx, and drops it after any other 4xx.
@@ -30,8 +31,9 @@ struct WriteEndpoint {
   // Those that the cluster has confirmed.
   SeriesBindings bindings;
   ContextMonitor context_monitor;
-  // Only for the protocol thread.
+  // The others are only for the protocol thread.
   IgnoredCounts ignored;
+  HeartbeatTable heartbeats;
 };
 
 struct WriteOptions {
@@ -94,50 +96,28 @@ absl::StatusOr<WriteOptions> parse_options(const HttpRequest& request) {
                  .max_item_count = kMaxReadingsPerRequest}};
 }
 
-pb::RequestIdentity identify_request(std::string_view body,
-                                     const DecodedLines& lines,
-                                     const WriteOptions& options) {
-  const std::hash<std::string_view> hash_text;
-  pb::RequestIdentity identity;
-  identity.set_first_line_hash(
-      hash_text(body.substr(0, body.find_first_of("\r\n"))));
-  // A value that returns within one timestamp may give an equal body. A source
-  // with max_disorder repeats only its last request.
-  const auto& entries = lines.batch.entries;
-  if (!options.max_disorder &&
-      std::ranges::any_of(entries, [&](const ReadingBatch::Entry& entry) {
-        return entry.reading.time != entries[0].reading.time;
-      })) {
-    identity.set_body_hash(hash_text(body));
-  }
-  if (lines.first_heartbeat_time && lines.heartbeat_time) {
-    identity.mutable_heartbeats()->set_first_time(*lines.first_heartbeat_time);
-    identity.mutable_heartbeats()->set_last_time(*lines.heartbeat_time);
-  }
-  return identity;
-}
-
-IngestRequest create_ingest_request(DecodedLines lines,
+IngestRequest create_ingest_request(const plant::PlantDefinition& plant,
+                                    DecodedLines lines,
                                     const WriteOptions& options) {
   IngestRequest request{
       .source = options.source,
       // Telegraf gives a change of quality the timestamp of the last value.
-      .resend_options = {
-          .resends_late_states = options.resends_late_states,
-          .resends_quality_changes = true,
-          .is_ordered_by_arrival =
-              options.resends_late_states && options.max_disorder.has_value()}};
-  // The values of one sensor and time must be in one slice.
-  if (lines.batch.entries.size() > kSliceReadingCount) {
-    std::ranges::stable_sort(
-        lines.batch.entries, {}, [](const ReadingBatch::Entry& entry) {
-          return std::pair(entry.reading.time, entry.reading.sensor);
-        });
-  }
+      .resend_options = {.resends_late_states = options.resends_late_states,
+                         .resends_quality_changes = true,
+                         .is_ordered_by_arrival = true}};
+  std::ranges::stable_sort(
+      lines.batch.entries, {}, [](const ReadingBatch::Entry& entry) {
+        return std::pair(entry.reading.time, entry.reading.sensor);
+      });
   for (const ReadingBatch::Entry& entry : lines.batch.entries) {
     request.readings.push_back(entry.reading);
     request.indexes.push_back(entry.index);
   }
+  assign_occurrence_indexes(request.readings, [&](SensorIndex sensor) {
+    if (sensor >= plant.sensors.size()) return false;
+    const plant::SensorKind kind = plant.sensors[sensor].kind;
+    return plant::is_gate(kind) || kind == plant::SensorKind::kVerdict;
+  });
   for (ReadingBatch::Refusal& refusal : lines.batch.refusals) {
     request.refusals.push_back({refusal.index,
                                 refusal.is_unknown_sensor
@@ -180,9 +160,7 @@ absl::StatusOr<ParsedWrite> parse_write_request(
   std::erase_if(parsed.unconfirmed_bindings, [](const SeriesBinding& binding) {
     return binding.tag == kContestedTag;
   });
-  pb::RequestIdentity identity = identify_request(body, lines, options);
-  parsed.request = create_ingest_request(std::move(lines), options);
-  parsed.request.identity = std::move(identity);
+  parsed.request = create_ingest_request(*plant, std::move(lines), options);
   parsed.request.plant = plant;
   parsed.request.header_time = options.header_time;
   parsed.request.has_ignored_values = parsed.ignored.get_total_count() > 0;
@@ -275,6 +253,9 @@ void start_write(ApiContext& context,
         }
         if (parsed->unconfirmed_bindings.empty()) {
           endpoint->ignored.add_counts(parsed->ignored);
+          parsed->request.identity = endpoint->heartbeats.record_request(
+              options.source, parsed->request.heartbeat_time,
+              options.format.arrival_time);
           return submit_write(context, *std::move(parsed), responder);
         }
         const Time deadline = options.format.arrival_time + kMaxRequestAge;

@@ -49,7 +49,9 @@ std::vector<SliceSequence> slice_positions(const ReadingSlice& positions,
     const auto limit =
         std::ranges::next(end, kSliceReadingCount, positions.end());
     while (end != limit && get_run_key(*end) == get_run_key(*(end - 1))) ++end;
-    sequences.emplace_back().emplace_back(begin, end);
+    if (sequences.empty() || get_run_key(*begin) != get_run_key(*(begin - 1)))
+      sequences.emplace_back();
+    sequences.back().emplace_back(begin, end);
     begin = end;
   } while (begin != positions.end());
   return sequences;

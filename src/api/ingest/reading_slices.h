@@ -39,9 +39,9 @@ struct PartitionedReadings {
 PartitionedReadings partition_readings(const TwinService& service,
                                        std::span<const Reading> readings);
 
-// Returns at least one sequence. Each has one slice. A slice grows to at most
-// twice its size to keep consecutive `readings` of one sensor and time
-// together.
+// Returns at least one sequence. A slice grows to at most twice its size to
+// keep consecutive `readings` of one sensor and time together. Only slices that
+// divide such readings share a sequence.
 std::vector<SliceSequence> slice_positions(const ReadingSlice& positions,
                                            std::span<const Reading> readings);
 

@@ -279,13 +279,10 @@ absl::StatusOr<DecodedLines> decode_line_protocol(
     std::string_view text, SeriesResolver resolver,
     const LineProtocolOptions& options) {
   if (text.starts_with("\xEF\xBB\xBF")) text.remove_prefix(3);
-  // Telegraf reports a bad status with the timestamp of the last good value,
-  // which an earlier request has stored.
-  BatchBuilder builder(
-      resolver, {.numbers = NumberFormat("."), .min_bad_quality_sequence = 1});
+  BatchBuilder builder(resolver, {.numbers = NumberFormat(".")});
+  builder.set_assigns_sequences(false);
   ReadingBatch& batch = builder.get_batch();
   std::optional<Time> heartbeat_time;
-  std::optional<Time> first_heartbeat_time;
   LastPoints last_points;
   for (std::uint32_t index = 0; !text.empty(); ++index) {
     builder.set_index(index);
@@ -299,7 +296,6 @@ absl::StatusOr<DecodedLines> decode_line_protocol(
                sample.ok() &&
                (*line)->series.measurement == kHeartbeatMeasurement) {
       heartbeat_time = std::max(heartbeat_time, std::optional(sample->time));
-      if (!first_heartbeat_time) first_heartbeat_time = sample->time;
     } else {
       if (sample.ok()) resolver.select_time(sample->time);
       PointDecoder(**line, options, builder, last_points)
@@ -310,7 +306,7 @@ absl::StatusOr<DecodedLines> decode_line_protocol(
           "body exceeds the limit of {} readings", options.max_item_count));
     }
   }
-  return DecodedLines{std::move(batch), heartbeat_time, first_heartbeat_time};
+  return DecodedLines{std::move(batch), heartbeat_time};
 }
 
 }  // namespace twinwarp

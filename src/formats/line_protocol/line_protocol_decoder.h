@@ -24,12 +24,11 @@ struct LineProtocolOptions {
 };
 
 struct DecodedLines {
-  // Its indexes count lines from 0.
+  // Its indexes count lines from 0. The sequence of a line without a timestamp
+  // is its index, and all others are 0.
   ReadingBatch batch;
   // The newest timestamp of a line of the measurement "twinwarp_heartbeat".
   std::optional<Time> heartbeat_time;
-  // That of the first such line.
-  std::optional<Time> first_heartbeat_time;
 };
 
 // Converts each field of `text` to a reading. Fails with kResourceExhausted

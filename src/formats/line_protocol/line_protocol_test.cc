@@ -63,22 +63,22 @@ TEST_F(LineProtocolTest, ReadsQualityInEachForm) {
           "m a=3,Quality=\"0xC0\" 3\nm a=4,quality=24i 4\n"
           "m,quality=Bad a=5 5\nm a=6,a_quality=f,weld.b=6 6\n"
           "m a=7,quality=0i 7"),
-      ElementsAre("a@1=1", "a@2#1=null", "a@3=3", "a@4#1=null", "a@5#1=null",
-                  "a@6#1=null", "weld.b@6=6", HasSubstr("no certain meaning")));
+      ElementsAre("a@1=1", "a@2=null", "a@3=3", "a@4=null", "a@5=null",
+                  "a@6=null", "weld.b@6=6", HasSubstr("no certain meaning")));
 }
 
-TEST_F(LineProtocolTest, BadQualityFollowsTheValueWhoseTimestampItRepeats) {
+TEST_F(LineProtocolTest, BadQualityMayRepeatTheTimestampOfAValue) {
   const std::string good = "opcua,id=1 a=7.5,Quality=\"OK (0x0)\" 1\n";
   const std::string bad = "opcua,id=1 a=7.5,Quality=\"Lost. (0x80310000)\" 1\n";
 
-  EXPECT_THAT(format_lines(good + bad), ElementsAre("a@1=7.5", "a@1#1=null"));
-  EXPECT_THAT(format_lines(bad), ElementsAre("a@1#1=null"));
+  EXPECT_THAT(format_lines(good + bad), ElementsAre("a@1=7.5", "a@1=null"));
+  EXPECT_THAT(format_lines(bad), ElementsAre("a@1=null"));
 }
 
 TEST_F(LineProtocolTest, LineWithOnlyAQualityIsStoredOrRefused) {
   EXPECT_THAT(format_lines("opcua,id=1,sensor=a Quality=\"StatusBad\" 1\n"
                            "opcua,id=2 Quality=\"StatusBad\" 1"),
-              ElementsAre("a@1#1=null", HasSubstr("a quality but no value")));
+              ElementsAre("a@1=null", HasSubstr("a quality but no value")));
 }
 
 TEST_F(LineProtocolTest, SeriesThatDifferInTagsDoNotShareASensor) {
@@ -101,7 +101,7 @@ TEST_F(LineProtocolTest, MachineStatusIsNoQuality) {
           "weld,status=down status=false,fault=17i 3\nweld "
           "status=\"BadTimeout\",fault=17i 4"),
       ElementsAre("weld.fault@1=0", "weld.fault@2=17", "weld.fault@3=17",
-                  "weld.fault@4#1=null"));
+                  "weld.fault@4=null"));
 }
 
 TEST_F(LineProtocolTest, ContextTagMayChangeUnlessTheNameIsBare) {
@@ -154,13 +154,13 @@ TEST_F(LineProtocolTest, InvalidValueDoesNotAffectOtherFields) {
 }
 
 TEST_F(LineProtocolTest, QualityBesideOeeFiguresIsNoCertainCode) {
-  EXPECT_THAT(format_lines("m a=1,quality=64i 1"), ElementsAre("a@1#1=null"));
+  EXPECT_THAT(format_lines("m a=1,quality=64i 1"), ElementsAre("a@1=null"));
   options.fields.ignored = {"availability", "performance"};
   const std::string line =
       "m a=1,availability=91i,performance=95i,quality=64i 1";
   EXPECT_THAT(format_lines(line), ElementsAre(HasSubstr("no certain meaning")));
   options.fields.quality = "quality";
-  EXPECT_THAT(format_lines(line), ElementsAre("a@1#1=null"));
+  EXPECT_THAT(format_lines(line), ElementsAre("a@1=null"));
 }
 
 TEST_F(LineProtocolTest, RobotIsADevice) {

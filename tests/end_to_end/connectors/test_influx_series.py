@@ -92,8 +92,8 @@ def test_delayed_request_restores_no_value(cluster):
 
     time = get_future_time(6 * SECOND)
     assert write_values("10", time) == [1, 0]
-    assert write_values("1", time) == [1, 0]
-    # A current watermark shows that the request is no copy.
+    assert write_values("1", time - 1) == [1, 0]
+    # A later heartbeat shows that the request is no copy.
     assert write_values("1", get_future_time(30 * SECOND)) == [1, 0, 1]
 
 

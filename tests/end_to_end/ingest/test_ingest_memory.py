@@ -4,7 +4,8 @@ import contextlib
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from local_cluster import read_peak_memory_mib
+from ingest_support import SECOND
+from local_cluster import read_peak_memory_mib, wait_until
 
 PLANT = {
     "format": 1,
@@ -78,3 +79,55 @@ def test_readings_within_two_milliseconds_stay_within_the_budget(start_cluster):
             assert response.status == 200
         cluster.send_until_decided("DELETE", "/v1/sources/gateway")
         cluster.wait_for_commit(last_time)
+
+
+def post_readings(cluster, source, watermark, keys=()):
+    """Sends a reading for each (time, sequence) in `keys`, and retries after 503."""
+    template = b'{"sensor":"weld.current","time":%d,"sequence":%d,"value":1}'
+    fields = (source.encode(), watermark, b",".join(template % key for key in keys))
+    body = b'{"source":"%s","watermark":%d,"readings":[%s]}' % fields
+
+    def attempt_request():
+        with contextlib.suppress(OSError):
+            response = cluster.send_request("POST", "/v1/readings", body)
+            return response.status != 503 and response.json
+
+    return wait_until(attempt_request, 300)
+
+
+def test_excess_readings_of_one_timestamp_are_invalid(start_cluster):
+    batch_size = 20_000
+    accepted_count = 0
+    with start_checked_node(start_cluster) as cluster:
+        watermark = time.time_ns() + SECOND
+        for first_index in range(0, 2_000_000, batch_size):
+            keys = [(watermark + 1, first_index + x) for x in range(batch_size)]
+            result = post_readings(cluster, "gateway", watermark, keys)
+            accepted_count += result["accepted"] + result["duplicates"]
+            assert {refusal["code"] for refusal in result["refused"]} <= {"invalid"}
+        assert accepted_count == len(PLANT["sensors"]) + 131_072
+        assert "sensor count plus 131072" in result["refused"][0]["message"]
+        cluster.send_until_decided("DELETE", "/v1/sources/gateway")
+        cluster.wait_for_commit(watermark + SECOND)
+
+
+def test_large_backlogs_of_many_sources_stay_within_the_budget(start_cluster):
+    source_count = 12
+    interval = SECOND // 80_000
+    with start_checked_node(start_cluster) as cluster:
+        start_time = time.time_ns() + SECOND
+        end_time = start_time + 3 * SECOND
+
+        def send_backlog(index):
+            post_readings(cluster, f"gateway-{index}", start_time)
+            wait_until(lambda: time.time_ns() > end_time)
+            for part_time in range(start_time, end_time, SECOND):
+                watermark = part_time + SECOND
+                times = range(part_time + 1 + index, watermark, interval)
+                keys = [(time_ns, 0) for time_ns in times]
+                result = post_readings(cluster, f"gateway-{index}", watermark, keys)
+                assert result["refused"] == []
+
+        with ThreadPoolExecutor(source_count) as pool:
+            list(pool.map(send_backlog, range(source_count)))
+        cluster.wait_for_commit(end_time)

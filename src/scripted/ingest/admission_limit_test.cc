@@ -1,0 +1,38 @@
+#include <algorithm>
+
+#include "ingest/timestamp_quota.h"
+#include "scripted/cluster_fixture.h"
+
+namespace twinwarp::scripted {
+namespace {
+
+using AdmissionLimitTest = ClusterFixture;
+
+TEST_F(AdmissionLimitTest, AShortClockJumpAdmitsNoReadingBeyondMaxAhead) {
+  ScriptedCluster& cluster = start_cluster();
+  const Time max_time =
+      cluster.get_time() +
+      cluster.get_service(3).get_genesis().settings().max_ahead();
+  cluster.get_machine(3).monotonic_clock_error += kSecond;
+  const IngestBatch batch{.readings = {{max_time + 900 * kMillisecond, 3},
+                                       {max_time - 10 * kMillisecond, 3}}};
+  EXPECT_THAT(
+      write_batch(3, batch).value().admissions,
+      testing::ElementsAre(Admission::kTooFarAhead, Admission::kAccepted));
+}
+
+TEST(TimestampQuotaTest, CountsStoredAndNewReadingsOfOneLpAndTime) {
+  const PartitionedModel model{.sensor_lps = {0, 0, 1}};
+  ReadingSet stored = {{4}, {6}};
+  for (std::uint32_t index = 1; index < kMaxExtraReadingsPerTimestamp; ++index)
+    stored.insert({5, 0, index});
+  TimestampQuota quota(model, /*batch_size=*/6);
+  for (int index = 0; index < 3; ++index)
+    EXPECT_TRUE(quota.reserve_reading(0, stored, 5));
+  EXPECT_FALSE(quota.reserve_reading(0, stored, 5));
+  EXPECT_TRUE(quota.reserve_reading(0, stored, 6));
+  EXPECT_TRUE(quota.reserve_reading(1, {}, 5));
+}
+
+}  // namespace
+}  // namespace twinwarp::scripted
