@@ -11,7 +11,13 @@ namespace twinwarp {
 namespace {
 
 constexpr char kClaimPrefix = 'b';
-constexpr int kClaimsPerPage = 500;
+constexpr char kClaimPagePrefix = 'B';
+// A change rewrites its page, and each page becomes a file.
+constexpr int kClaimsPerPage = 256;
+
+std::uint64_t hash_claim(const pb::SeriesClaim& claim) {
+  return hash_bytes(claim.SerializeAsString());
+}
 
 }  // namespace
 
@@ -22,51 +28,101 @@ std::string get_claim_key(const std::string& sensor) {
                     {0, hash_bytes(sensor, 0), hash_bytes(sensor, 1)});
 }
 
+SeriesClaimStore::SeriesClaimStore(Storage& storage) : storage_(storage) {
+  storage.scan(encode_key(kClaimPagePrefix, {}),
+               get_prefix_end(kClaimPagePrefix),
+               [this](std::string_view key, std::string_view value) {
+                 const auto page = parse_message<pb::SeriesClaims>(value);
+                 pages_.push_back({.number = decode_key(key)});
+                 for (const pb::SeriesClaim& claim : page.claims()) {
+                   if (!entries_.contains(claim.sensor()))
+                     append_to_last_page(claim);
+                 }
+                 if (pages_.back().claims.claims().empty()) pages_.pop_back();
+                 return true;
+               });
+  const std::string begin_key = encode_key(kClaimPrefix, {});
+  const std::string end_key = get_prefix_end(kClaimPrefix);
+  bool has_single_claims = false;
+  storage.scan(begin_key, end_key,
+               [&](std::string_view, std::string_view value) {
+                 auto claim = parse_message<pb::SeriesClaim>(value);
+                 merge_claim(claim, /*replaces_scope=*/false);
+                 has_single_claims = true;
+                 return true;
+               });
+  if (!has_single_claims) return;
+  WriteBatch batch = take_modified_pages();
+  batch.erase_range(begin_key, end_key);
+  storage.write(std::move(batch), {});
+}
+
 void SeriesClaimStore::store_claims(pb::SeriesClaims claims,
                                     bool replaces_scope,
                                     Callback<pb::SeriesClaims> reply) {
-  WriteBatch batch;
-  for (pb::SeriesClaim& claim : *claims.mutable_claims()) {
-    const std::string key = get_claim_key(claim.sensor());
-    const auto pending = pending_values_.find(key);
-    const auto stored = parse_message<pb::SeriesClaim>(
-        pending != pending_values_.end() ? pending->second
-                                         : storage_.read(key).value_or(""));
-    const bool is_replacement =
-        stored.scope() == claim.scope() || stored.source() != claim.source()
-            ? claim.is_confirmed() && !stored.is_confirmed()
-            : replaces_scope;
-    if (!stored.tag().empty() && !is_replacement) {
-      claim = stored;
-    } else {
-      batch.put(key, pending_values_[key] = claim.SerializeAsString());
-    }
-  }
-  if (pending_values_.empty()) return reply(std::move(claims));
+  for (pb::SeriesClaim& claim : *claims.mutable_claims())
+    merge_claim(claim, replaces_scope);
+  const bool has_changes = !modified_page_indexes_.empty();
+  if (has_changes) ++pending_write_count_;
+  if (pending_write_count_ == 0) return reply(std::move(claims));
   // An empty batch still waits for the earlier ones.
-  storage_.write(batch, [this, batch, claims = std::move(claims),
-                         reply = std::move(reply)] {
-    for (const WriteBatch::Operation& operation : batch.operations) {
-      const auto pending = pending_values_.find(operation.key);
-      if (pending != pending_values_.end() &&
-          pending->second == *operation.argument)
-        pending_values_.erase(pending);
-    }
-    reply(claims);
-  });
+  storage_.write(take_modified_pages(),
+                 [this, has_changes, claims = std::move(claims),
+                  reply = std::move(reply)] {
+                   if (has_changes) --pending_write_count_;
+                   reply(claims);
+                 });
 }
 
-pb::SeriesClaims SeriesClaimStore::read_page(
-    const std::string& after_key) const {
-  pb::SeriesClaims page;
-  storage_.scan(after_key.empty() ? std::string{kClaimPrefix} : after_key,
-                std::string{kClaimPrefix + 1},
-                [&](std::string_view key, std::string_view value) {
-                  if (key != after_key)
-                    *page.add_claims() = parse_message<pb::SeriesClaim>(value);
-                  return page.claims_size() < kClaimsPerPage;
-                });
-  return page;
+const pb::SeriesClaim* SeriesClaimStore::find_claim(
+    const std::string& sensor) const {
+  const auto entry = entries_.find(sensor);
+  return entry == entries_.end() ? nullptr : entry->second.claim;
+}
+
+pb::SeriesClaims SeriesClaimStore::read_page(std::size_t page_index) const {
+  if (page_index >= pages_.size()) return {};
+  return pages_[page_index].claims;
+}
+
+void SeriesClaimStore::merge_claim(pb::SeriesClaim& claim,
+                                   bool replaces_scope) {
+  const auto entry = entries_.find(claim.sensor());
+  if (entry == entries_.end()) {
+    if (pages_.empty() || pages_.back().claims.claims_size() >= kClaimsPerPage)
+      pages_.push_back(
+          {.number = pages_.empty() ? 0 : pages_.back().number + 1});
+    append_to_last_page(claim);
+    modified_page_indexes_.insert(pages_.size() - 1);
+    return;
+  }
+  pb::SeriesClaim& stored = *entry->second.claim;
+  const bool is_replacement =
+      stored.scope() == claim.scope() || stored.source() != claim.source()
+          ? claim.is_confirmed() && !stored.is_confirmed()
+          : replaces_scope;
+  if (!is_replacement) {
+    claim = stored;
+    return;
+  }
+  digest_ += hash_claim(claim) - hash_claim(stored);
+  stored = claim;
+  modified_page_indexes_.insert(entry->second.page_index);
+}
+
+void SeriesClaimStore::append_to_last_page(const pb::SeriesClaim& claim) {
+  pb::SeriesClaim& stored = *pages_.back().claims.add_claims() = claim;
+  entries_[claim.sensor()] = {&stored, pages_.size() - 1};
+  digest_ += hash_claim(claim);
+}
+
+WriteBatch SeriesClaimStore::take_modified_pages() {
+  WriteBatch batch;
+  for (const std::size_t index : std::exchange(modified_page_indexes_, {})) {
+    batch.put(encode_key(kClaimPagePrefix, {pages_[index].number}),
+              pages_[index].claims.SerializeAsString());
+  }
+  return batch;
 }
 
 }  // namespace twinwarp

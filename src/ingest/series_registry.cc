@@ -70,7 +70,10 @@ SeriesRegistry::SeriesRegistry(const NodeContext& context)
   context.messenger.register_service<pb::SeriesPageRequest, pb::SeriesClaims>(
       [this](Peer, pb::SeriesPageRequest& request,
              const Callback<pb::SeriesClaims>& reply) {
-        reply(store_.read_page(request.after_key()));
+        const bool is_known = request.has_known_digest() &&
+                              request.known_digest() == store_.get_digest();
+        reply(is_known ? pb::SeriesClaims()
+                       : store_.read_page(request.page_index()));
       });
   if (!context.voters.contains_node(context.get_index())) return;
   for (const NodeIndex voter : context.voters) {
@@ -80,12 +83,49 @@ SeriesRegistry::SeriesRegistry(const NodeContext& context)
 
 void SeriesRegistry::claim_series(const pb::SeriesClaims& claims,
                                   Callback<pb::SeriesClaims> done) {
-  run_round(claims, [this, done = std::move(done)](
-                        const absl::StatusOr<pb::SeriesClaims>& owners) {
-    if (!owners.ok()) return done(owners.status());
-    // Stores the confirmations, so that one surviving copy decides.
-    run_round(*owners, done);
-  });
+  pb::SeriesClaims owners;
+  pb::SeriesClaims undecided;
+  for (const pb::SeriesClaim& claim : claims.claims()) {
+    pb::SeriesClaim& owner = *owners.add_claims();
+    if (const pb::SeriesClaim* const local_owner = find_local_owner(claim)) {
+      owner = *local_owner;
+    } else {
+      *undecided.add_claims() = claim;
+    }
+  }
+  if (undecided.claims().empty()) {
+    // The caller's next claims must not extend this task.
+    return context_.tasks.post_task(
+        WorkClass::kReadings,
+        [done = std::move(done), owners = std::move(owners)] { done(owners); });
+  }
+  auto add_owners =
+      [done, owners = std::move(owners)](
+          const absl::StatusOr<pb::SeriesClaims>& decided) mutable {
+        if (!decided.ok()) return done(decided.status());
+        int index = 0;
+        for (pb::SeriesClaim& owner : *owners.mutable_claims()) {
+          if (!owner.is_confirmed()) owner = decided->claims(index++);
+        }
+        done(std::move(owners));
+      };
+  run_round(undecided,
+            [this, done = std::move(done), add_owners = std::move(add_owners)](
+                const absl::StatusOr<pb::SeriesClaims>& decided) {
+              if (!decided.ok()) return done(decided.status());
+              // Stores the confirmations, so that one surviving copy decides.
+              run_round(*decided, add_owners);
+            });
+}
+
+const pb::SeriesClaim* SeriesRegistry::find_local_owner(
+    const pb::SeriesClaim& claim) const {
+  const pb::SeriesClaim* const stored = store_.find_claim(claim.sensor());
+  const bool is_owner = stored != nullptr && stored->is_confirmed() &&
+                        stored->source() == claim.source() &&
+                        stored->scope() == claim.scope() &&
+                        stored->tag() == claim.tag();
+  return is_owner ? stored : nullptr;
 }
 
 void SeriesRegistry::list_claims(const Callback<pb::SeriesClaims>& done) {
@@ -103,7 +143,7 @@ void SeriesRegistry::list_claims(const Callback<pb::SeriesClaims>& done) {
   };
   for (const NodeIndex voter : context_.voters) {
     const std::vector<PeerRoute> routes = list_routes(voter);
-    read_pages(routes[consecutive_failure_count_ % routes.size()], "",
+    read_pages(routes[consecutive_failure_count_ % routes.size()], {},
                std::bind_front(&ClaimListing::add_page, listing),
                handle_result);
   }
@@ -148,8 +188,10 @@ void SeriesRegistry::run_round(const pb::SeriesClaims& claims,
 }
 
 void SeriesRegistry::copy_claims(NodeIndex voter) {
+  pb::SeriesPageRequest request;
+  request.set_known_digest(store_.get_digest());
   read_pages(
-      voter, "",
+      voter, request,
       [this](const pb::SeriesClaims& page) {
         store_.store_claims(page, /*replaces_scope=*/false, [](const auto&) {});
       },
@@ -160,18 +202,18 @@ void SeriesRegistry::copy_claims(NodeIndex voter) {
       });
 }
 
-void SeriesRegistry::read_pages(PeerRoute route, const std::string& after_key,
+void SeriesRegistry::read_pages(PeerRoute route,
+                                const pb::SeriesPageRequest& request,
                                 const PageHandler& handle_page,
                                 const StatusCallback& done) {
-  pb::SeriesPageRequest request;
-  request.set_after_key(after_key);
+  pb::SeriesPageRequest next_request;
+  next_request.set_page_index(request.page_index() + 1);
   context_.messenger.call_peer<pb::SeriesClaims>(
       route, Lane::kBulk, request, kRequestTimeout,
       [=, this](const absl::StatusOr<pb::SeriesClaims>& page) {
         if (!page.ok() || page->claims().empty()) return done(page.status());
         handle_page(*page);
-        read_pages(route, get_claim_key(page->claims().rbegin()->sensor()),
-                   handle_page, done);
+        read_pages(route, next_request, handle_page, done);
       });
 }
 

@@ -22,11 +22,14 @@ class SeriesRegistry {
   using PageHandler = std::function<void(const pb::SeriesClaims&)>;
 
   std::vector<PeerRoute> list_routes(NodeIndex voter) const;
+  // Returns this node's copy of `claim` if that is confirmed, or else null.
+  const pb::SeriesClaim* find_local_owner(const pb::SeriesClaim& claim) const;
   void run_round(const pb::SeriesClaims& claims,
                  Callback<pb::SeriesClaims> done);
   // Stores the claims of `voter` that this node has missed or lost.
   void copy_claims(NodeIndex voter);
-  void read_pages(PeerRoute route, const std::string& after_key,
+  // Starts with the page of `request`.
+  void read_pages(PeerRoute route, const pb::SeriesPageRequest& request,
                   const PageHandler& handle_page, const StatusCallback& done);
 
   const NodeContext& context_;

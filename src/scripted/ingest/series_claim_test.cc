@@ -45,8 +45,12 @@ class SeriesClaimTest : public ClusterFixture {
 
 TEST_F(SeriesClaimTest, OnlyAMajorityMakesAnOwner) {
   ScriptedCluster& cluster = start_cluster();
+  cluster.stop_nodes(cluster.list_nodes());
   for (const NodeIndex node : cluster.list_nodes())
     store_unconfirmed_claims(node, node < 2 ? "a" : "b");
+  cluster.start_nodes(cluster.list_nodes());
+  ASSERT_TRUE(wait_for_commit(0, kSecond));
+  EXPECT_FALSE(cluster.get_disk(0).image.contains(get_claim_key("0")));
   cluster.stop_nodes({3, 4});
   expect_owner("a", "");
   expect_owner("b", "");
@@ -56,6 +60,21 @@ TEST_F(SeriesClaimTest, OnlyAMajorityMakesAnOwner) {
   expect_owner("a", "b");
   cluster.stop_nodes({3, 4});
   expect_owner("a", "b");
+}
+
+TEST_F(SeriesClaimTest, RestartedControlNodeKnowsItsOwnersWithoutARound) {
+  ScriptedCluster& cluster = start_cluster();
+  const std::size_t initial_key_count = cluster.get_disk(0).image.size();
+  expect_owner("a", "a");
+  EXPECT_LT(cluster.get_disk(0).image.size(),
+            initial_key_count + kSensorCount / 10);
+  ASSERT_TRUE(wait_for_commit(0));
+
+  cluster.stop_nodes(cluster.list_nodes());
+  cluster.start_nodes(cluster.list_nodes());
+  ASSERT_TRUE(wait_for_commit(0));
+  cluster.stop_nodes({1, 2, 3, 4});
+  expect_owner("a", "a");
 }
 
 TEST_F(SeriesClaimTest, OwnerSurvivesTheReplacementOfEachDisk) {
