@@ -58,7 +58,7 @@ Both cases use one node with a budget of 128 MiB, on a busy host.
 | Readings on demand | 145, 167, 147 | The engine stays at 10 MiB. Up to 157 s: each loaded reading traversed all later executions. |
 | Those executions are undone first; uncommitted readings are packed under heap pressure | 190, 198 | 13 s. Each backlog unpacks the others' chunks, and a split chunk kept its whole capacity. |
 | A split frees that capacity; packing is 8 times faster while it is behind | 136, 112, 126 | Packing ended the pressure, and the tails grew again. |
-| Packing outlasts the pressure by 3 s | RESULTS | |
+| Packing outlasts the pressure by 3 s | 110, 108, 108 | |
 
 The tests are in `test_ingest_memory.py`.
 
