@@ -70,6 +70,19 @@ def test_will_follows_a_sensor_that_takes_a_used_name(cluster, broker, peer):
         assert export_values(cluster, start_time) == expected
 
 
+def test_will_skips_a_sensor_that_another_connector_supplies(cluster, broker, peer):
+    with run_bridge(cluster, broker, *WILL_OPTIONS):
+        start_time = commit_current(cluster, peer)
+        other_time = get_future_time()
+        line = f"weld current=2 {other_time}".encode()
+        assert cluster.send_until_decided("POST", "/api/v2/write", line).status == 204
+        cluster.wait_for_commit(other_time)
+        publish_will(peer)
+
+        expected = [("weld.current", 1), ("weld.current", 2)]
+        assert export_values(cluster, start_time) == expected
+
+
 def test_will_does_not_follow_a_time_beyond_max_ahead(start_cluster, broker, peer):
     cluster = start_cluster("--max-ahead=5s", plant=INGEST_PLANT, node_count=1)
     with run_bridge(cluster, broker, *WILL_OPTIONS) as bridge:
