@@ -57,18 +57,26 @@ plant::KpiCounters PlantVersion::count_object_kpis(const Snapshot& snapshot,
   return plant::count_object_kpis(*definition_, snapshot, object);
 }
 
+plant::Kpis PlantVersion::derive_kpis(const plant::KpiCounters& from,
+                                      const plant::KpiCounters& to,
+                                      Duration interval) const {
+  return plant::derive_kpis(from, to, interval);
+}
+
+plant::KpiReport PlantVersion::derive_kpi_report(
+    const plant::KpiTotals& from, const plant::KpiTotals& to) const {
+  return plant::derive_kpi_report(*definition_, from, to);
+}
+
 json PlantVersion::describe_kpis(const plant::KpiTotals& from,
                                  const plant::KpiTotals& to) const {
-  return plant::convert_to_json(
-      *definition_,
-      plant::derive_kpi_report(*definition_, from, to, get_flow_rules()));
+  return plant::convert_to_json(*definition_, derive_kpi_report(from, to));
 }
 
 json PlantVersion::describe_object_kpis(const plant::KpiCounters& from,
                                         const plant::KpiCounters& to,
                                         Duration interval) const {
-  return plant::convert_to_json(
-      *definition_, plant::derive_kpis(from, to, interval, get_flow_rules()));
+  return plant::convert_to_json(*definition_, derive_kpis(from, to, interval));
 }
 
 }  // namespace twinwarp

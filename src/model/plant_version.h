@@ -50,18 +50,19 @@ class PlantVersion {
   virtual plant::KpiTotals count_kpis(const Snapshot& snapshot) const;
   virtual plant::KpiCounters count_object_kpis(const Snapshot& snapshot,
                                                ObjectIndex object) const;
+  virtual plant::Kpis derive_kpis(const plant::KpiCounters& from,
+                                  const plant::KpiCounters& to,
+                                  Duration interval) const;
+  virtual plant::KpiReport derive_kpi_report(const plant::KpiTotals& from,
+                                             const plant::KpiTotals& to) const;
   // Returns {"plant": KPIS, "areas": {NAME: KPIS}}.
-  virtual nlohmann::json describe_kpis(const plant::KpiTotals& from,
-                                       const plant::KpiTotals& to) const;
-  virtual nlohmann::json describe_object_kpis(const plant::KpiCounters& from,
-                                              const plant::KpiCounters& to,
-                                              Duration interval) const;
+  nlohmann::json describe_kpis(const plant::KpiTotals& from,
+                               const plant::KpiTotals& to) const;
+  nlohmann::json describe_object_kpis(const plant::KpiCounters& from,
+                                      const plant::KpiCounters& to,
+                                      Duration interval) const;
 
  private:
-  virtual plant::FlowRules get_flow_rules() const {
-    return plant::FlowRules::kCurrent;
-  }
-
   std::shared_ptr<const plant::PlantDefinition> definition_;
 };
 

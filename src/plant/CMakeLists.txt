@@ -6,7 +6,8 @@ set_source_files_properties(
   PROPERTIES UNITY_GROUP handler)
 
 # Boost.Graph hides the overloads of get() that boost::disjoint_sets needs.
-set_source_files_properties(file/kpi_roles.cc PROPERTIES UNITY_GROUP kpi_roles)
+set_source_files_properties(definition/flow_graph.cc file/exit_marks.cc
+  PROPERTIES UNITY_GROUP boost_graph)
 
 twinwarp_add_layer(plant DEPENDS
   ${METIS_LIBRARY}

@@ -166,8 +166,7 @@ class KpiReader : public std::enable_shared_from_this<KpiReader> {
       json& kpis = report["areas"][definition.areas.at(area)];
       if (kpis.is_null()) {
         if (!full_report)
-          full_report =
-              plant::derive_kpi_report(definition, sums.from, sums.to);
+          full_report = plant.derive_kpi_report(sums.from, sums.to);
         kpis = plant::convert_to_json(definition, full_report->areas[area]);
       }
       restrict_kpis(sums.from.areas[area], sums.to.areas[area], duration, kpis);

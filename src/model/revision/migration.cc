@@ -7,8 +7,8 @@
 #include <vector>
 
 #include "absl/container/flat_hash_map.h"
-#include "absl/container/flat_hash_set.h"
 #include "model/resumption_event.h"
+#include "model/revision/exit_mark_migration.h"
 #include "model/revision/link_migration.h"
 #include "plant/changes/removal.h"
 #include "plant/definition/parameters.h"
@@ -58,25 +58,6 @@ std::vector<double> get_declared_mix(const PlantDefinition& plant,
   return weights;
 }
 
-// Returns the loop_depth in `next` of the nearest inspection after `holder`
-// that had `depth` in `former`, or `depth` if there is none.
-std::uint8_t map_loop_depth(const PlantDefinition& former,
-                            const PlantDefinition& next, ObjectIndex holder,
-                            std::uint8_t depth) {
-  std::vector<ObjectIndex> queue = {holder};
-  absl::flat_hash_set<ObjectIndex> reached = {holder};
-  for (std::size_t index = 0; index < queue.size(); ++index) {
-    const ObjectDefinition& object = former.objects[queue[index]];
-    if (object.loop_depth == depth)
-      return next.objects[queue[index]].loop_depth;
-    for (std::size_t link = 0; link < object.count_regular_outputs(); ++link) {
-      const ObjectIndex peer = object.outputs[link].peer;
-      if (reached.insert(peer).second) queue.push_back(peer);
-    }
-  }
-  return depth;
-}
-
 // Adapts one object to its new definition. The steps are those of the event
 // handler, and the events that they send are deferred.
 class ObjectRevision {
@@ -103,7 +84,7 @@ class ObjectRevision {
     revise_transfer_times(step_, former_plant_);
     revise_overrides();
     if (former_plant_.pools != plant_.pools) revise_carriers();
-    revise_loop_depths();
+    revise_exit_marks();
     revise_loans();
     for (const Slot& component :
          migrate_links(former_plant_, former_, step_, events_)) {
@@ -236,28 +217,13 @@ class ObjectRevision {
     }
   }
 
-  // An added or removed repair loop renumbers those within it.
-  void revise_loop_depths() {
-    absl::flat_hash_map<std::uint8_t, std::uint8_t> depths;
-    const auto map_depth = [&](std::uint8_t depth) {
-      const auto [entry, is_new] = depths.try_emplace(depth);
-      if (is_new) {
-        entry->second =
-            map_loop_depth(former_plant_, plant_, step_.get_index(), depth);
-      }
-      return entry->second;
+  void revise_exit_marks() {
+    const auto map_marks = [&](ObjectIndex holder, const Slot& slot) {
+      return convert_exit_marks(former_plant_, plant_, holder,
+                                slot.get_exit_marks());
     };
-    for (std::uint32_t position = 0; position < get_part_count(); ++position) {
-      if (const std::uint8_t depth = step_.get_slot(position).loop_depth)
-        step_.modify_slot(position).loop_depth = map_depth(depth);
-    }
-    for (Event& event : events_) {
-      if (!find_part_in_transit(event)) continue;
-      auto message = event.payload.decode<Message>();
-      if (message.loop_depth == 0) continue;
-      message.loop_depth = map_depth(message.loop_depth);
-      event.payload = Payload::encode(message);
-    }
+    replace_exit_marks(step_, map_marks);
+    replace_exit_marks(events_, map_marks);
   }
 
   void revise_loans() {

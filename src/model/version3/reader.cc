@@ -56,14 +56,57 @@ std::vector<plant::Wait> Reader::list_waits(const Snapshot& snapshot) const {
   return waits;
 }
 
+// Every exit was a job of the area, and only feeders held components.
 plant::KpiTotals Reader::count_kpis(const Snapshot& snapshot) const {
-  return plant::count_kpis(get_definition(), snapshot,
-                           plant::FlowRules::kVersion3);
+  std::call_once(main_flow_flag_, [&] {
+    has_main_flow_.resize(get_definition().areas.size());
+    for (const plant::ObjectDefinition& object : get_definition().objects) {
+      if (object.can_hold_parts() && !object.is_feeder)
+        has_main_flow_[object.area] = true;
+    }
+  });
+  const auto add_flow =
+      [&](const plant::PlantDefinition&, const plant::ObjectDefinition& object,
+          const plant::ObjectCounters& own, plant::KpiShare& share) {
+        const plant::KpiCounters parts = {
+            .scrap_count = own.counters.scrap_count,
+            .part_milliseconds = own.counters.part_milliseconds};
+        const plant::YieldRecord& yield = own.yield;
+        share.plant.job_count += own.counters.job_count;
+        share.area.job_count += own.counters.job_count;
+        if (!object.is_feeder) {
+          share.plant += parts;
+          share.plant.inspected_count += yield.plant_inspected_count;
+          share.plant.passed_count +=
+              yield.plant_inspected_count - yield.plant_failed_count;
+        }
+        if (!object.is_feeder || !has_main_flow_[object.area]) {
+          share.area += parts;
+          share.area.job_count += own.area_exit_count;
+        }
+        share.area.inspected_count += yield.area_inspected_count;
+        share.area.passed_count +=
+            yield.area_inspected_count - yield.area_failed_count;
+      };
+  return plant::count_kpis(get_definition(), snapshot, add_flow);
+}
+
+// `oee` could be negative.
+plant::Kpis Reader::derive_kpis(const plant::KpiCounters& from,
+                                const plant::KpiCounters& to,
+                                Duration interval) const {
+  const std::int64_t ideal_time =
+      to.ideal_milliseconds - from.ideal_milliseconds;
+  plant::KpiCounters positive = to;
+  positive.ideal_milliseconds = from.ideal_milliseconds + std::abs(ideal_time);
+  plant::Kpis kpis = version4::Reader::derive_kpis(from, positive, interval);
+  if (kpis.oee && ideal_time < 0) kpis.oee = -*kpis.oee;
+  return kpis;
 }
 
 // The whole active time of a station counted in its last area.
-nlohmann::json Reader::describe_kpis(const plant::KpiTotals& from,
-                                     const plant::KpiTotals& to) const {
+plant::KpiReport Reader::derive_kpi_report(const plant::KpiTotals& from,
+                                           const plant::KpiTotals& to) const {
   std::map<ObjectIndex, plant::AreaIndex> last_areas;
   for (const plant::ActiveTime& entry : to.stations)
     last_areas[entry.object] = entry.area;
@@ -72,8 +115,15 @@ nlohmann::json Reader::describe_kpis(const plant::KpiTotals& from,
       entry.area = last_areas[entry.object];
     return totals;
   };
-  return version4::Reader::describe_kpis(assign_last_areas(from),
-                                         assign_last_areas(to));
+  plant::KpiReport report = version4::Reader::derive_kpi_report(
+      assign_last_areas(from), assign_last_areas(to));
+  const Duration interval = to.time - from.time;
+  report.plant.oee = derive_kpis(from.plant, to.plant, interval).oee;
+  auto earlier_areas = from.areas;
+  for (const auto& [area, counters] : to.areas)
+    report.areas[area].oee =
+        derive_kpis(earlier_areas[area], counters, interval).oee;
+  return report;
 }
 
 std::shared_ptr<const PlantVersion> create_reader(

@@ -15,13 +15,16 @@ class Reader : public version4::Reader {
                                 std::string_view state) const override;
   std::vector<plant::Wait> list_waits(const Snapshot& snapshot) const override;
   plant::KpiTotals count_kpis(const Snapshot& snapshot) const override;
-  nlohmann::json describe_kpis(const plant::KpiTotals& from,
-                               const plant::KpiTotals& to) const override;
+  plant::Kpis derive_kpis(const plant::KpiCounters& from,
+                          const plant::KpiCounters& to,
+                          Duration interval) const override;
+  plant::KpiReport derive_kpi_report(const plant::KpiTotals& from,
+                                     const plant::KpiTotals& to) const override;
 
  private:
-  plant::FlowRules get_flow_rules() const override {
-    return plant::FlowRules::kVersion3;
-  }
+  mutable std::once_flag main_flow_flag_;
+  // For each area, whether an object that is not a feeder holds parts.
+  mutable std::vector<bool> has_main_flow_;
 };
 
 std::shared_ptr<const PlantVersion> create_reader(

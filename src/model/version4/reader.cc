@@ -1,6 +1,50 @@
 #include "model/version4/reader.h"
 
+#include "plant/state/current_object.h"
+#include "plant/tracking/tracking_hooks.h"
+
 namespace twinwarp::version4 {
+
+// A split waited for every output without a credit.
+std::vector<plant::Wait> Reader::list_waits(const Snapshot& snapshot) const {
+  std::vector<plant::Wait> waits = PlantVersion::list_waits(snapshot);
+  for (plant::Wait& wait : waits) {
+    if (wait.reason == plant::Wait::Reason::kUnselectedOutput)
+      wait.reason = plant::Wait::Reason::kSlot;
+  }
+  return waits;
+}
+
+// An exit for a repair trip was no job of the area.
+plant::KpiTotals Reader::count_kpis(const Snapshot& snapshot) const {
+  const plant::PlantDefinition& definition = get_definition();
+  std::call_once(repair_trips_flag_,
+                 [&] { repair_trips_ = find_repair_trips(definition); });
+  plant::KpiTotals totals = PlantVersion::count_kpis(snapshot);
+  for (const ObjectState& state : snapshot.objects) {
+    const plant::StateView view(state.bytes);
+    const plant::CurrentObject current(definition, state.object, view);
+    const plant::ObjectDefinition& object = current.get_definition();
+    if (!definition.counts_in_area(object)) continue;
+    for (std::size_t output = 0; output < object.outputs.size(); ++output) {
+      if (object.outputs[output].crosses_areas &&
+          repair_trips_.contains({state.object, output}))
+        totals.areas[object.area].job_count -= count_departures(view, output);
+    }
+  }
+  return totals;
+}
+
+// The bottleneck was the station that was active longest.
+plant::KpiReport Reader::derive_kpi_report(const plant::KpiTotals& from,
+                                           const plant::KpiTotals& to) const {
+  plant::KpiReport report = PlantVersion::derive_kpi_report(from, to);
+  plant::assign_bottlenecks(
+      from, to,
+      [](const plant::ActiveTime& increase) { return increase.milliseconds; },
+      report);
+  return report;
+}
 
 std::shared_ptr<const PlantVersion> create_reader(
     std::shared_ptr<const plant::PlantDefinition> definition) {

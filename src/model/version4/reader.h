@@ -1,6 +1,9 @@
 #pragma once
 
+#include <mutex>
+
 #include "model/plant_version.h"
+#include "model/version4/repair_loops.h"
 
 namespace twinwarp::version4 {
 
@@ -8,6 +11,15 @@ namespace twinwarp::version4 {
 class Reader : public PlantVersion {
  public:
   using PlantVersion::PlantVersion;
+
+  std::vector<plant::Wait> list_waits(const Snapshot& snapshot) const override;
+  plant::KpiTotals count_kpis(const Snapshot& snapshot) const override;
+  plant::KpiReport derive_kpi_report(const plant::KpiTotals& from,
+                                     const plant::KpiTotals& to) const override;
+
+ private:
+  mutable std::once_flag repair_trips_flag_;
+  mutable OutputSet repair_trips_;
 };
 
 std::shared_ptr<const PlantVersion> create_reader(

@@ -258,9 +258,6 @@ struct Section {
 // Most objects have one input and one output.
 using Links = absl::InlinedVector<Link, 1>;
 
-// The largest value of Slot::loop_depth.
-inline constexpr int kMaxLoopDepth = 63;
-
 // A hand-off reads only the first two cache lines, which end within
 // `parameters`. See journal/plant-handler-speed.md.
 struct alignas(kCacheLineSize) ObjectDefinition {
@@ -271,6 +268,7 @@ struct alignas(kCacheLineSize) ObjectDefinition {
   bool can_hold_parts() const {
     return !is_device() && type <= ObjectType::kAgv;
   }
+  bool holds_bodies() const { return !is_feeder && !holds_components; }
   // Without the rework link.
   std::size_t count_regular_outputs() const {
     return outputs.size() - (has_rework_output ? 1 : 0);
@@ -336,18 +334,9 @@ struct alignas(kCacheLineSize) ObjectDefinition {
   // Of an inspection: whether its rework link leads back to it, or through
   // another area to an inspection of its own area.
   bool has_reinspection = false;
-  // Of an inspection whose way back has `repeated_exit_outputs`: 1 plus the
-  // greatest depth of such a loop that contains it, up to kMaxLoopDepth.
-  // Otherwise 0.
-  std::uint8_t loop_depth = 0;
   // Whether it is a device without a `calendar` in the plant file.
   bool has_station_calendar = false;
   std::uint16_t priority_input_count = 0;
-  // The outputs by which bodies leave the area for a repair and then return.
-  std::vector<std::uint16_t> repair_trip_outputs;
-  // The outputs of the main flow by which a repaired body leaves the area
-  // again.
-  std::vector<std::uint16_t> repeated_exit_outputs;
   // Whether the flow can do without this object: each predecessor has another
   // successor, or it is a source, a sink or a device.
   bool is_avoidable = false;
@@ -512,15 +501,42 @@ struct SensorDefinition {
   std::string unit;
 };
 
+// The areas that a part has left, among those of its AreaProfile::loop. Areas
+// that every part first passes in the same order share a bit field, which holds
+// the highest rank so far. See journal/first-exit.md.
+using ExitMarks = std::uint16_t;
+
 // What the KPIs of an area are based on.
 struct AreaProfile {
+  bool has_exit_mark(ExitMarks marks) const {
+    return exit_mask != 0 && (marks & exit_mask) >= exit_rank;
+  }
+  ExitMarks add_exit_mark(ExitMarks marks) const {
+    return has_exit_mark(marks) ? marks : (marks & ~exit_mask) | exit_rank;
+  }
+
+  // Equal for areas that lead to each other.
+  std::uint32_t loop = 0;
+  // The last area with an `exit_mask` in that loop that every part passes
+  // before it first gets here.
+  std::optional<AreaIndex> dominator;
+  // Its bit field in ExitMarks, and its rank at that position. Both are 0 if
+  // every exit counts.
+  ExitMarks exit_mask = 0;
+  ExitMarks exit_rank = 0;
   bool has_station = false;
-  // Whether an object that is not a feeder holds parts.
-  bool has_main_flow = false;
-  // The same for ObjectDefinition::holds_components.
+  // Whether an object without `holds_components` holds parts.
   bool has_bodies = false;
   // False if only earlier revisions have the area.
   bool has_objects = false;
+};
+
+// All parts reach or leave `station` through objects with another `calendar`.
+struct CalendarCoupling {
+  ObjectIndex station = 0;
+  std::uint16_t calendar = 0;
+  // For how long the slots in between let it work while those are off shift.
+  Duration buffered_time = 0;
 };
 
 // A validated and partitioned plant. Immutable once parse_plant returns it.
@@ -545,6 +561,10 @@ struct PlantDefinition {
   // Returns kNoIndex for "none".
   std::optional<std::uint16_t> find_calendar(std::string_view name) const;
   std::vector<std::uint32_t> list_object_lps() const;
+  // Whether the parts of `object` count in the KPIs of its area.
+  bool counts_in_area(const ObjectDefinition& object) const {
+    return object.holds_bodies() || !area_profiles[object.area].has_bodies;
+  }
 
   // No revision changes the index of an object, sensor, area, variant or color,
   // the LP of an object, or the object and the kind of a sensor.
@@ -575,6 +595,10 @@ struct PlantDefinition {
   // Every LP below lp_count has an object.
   std::uint32_t lp_count = 0;
   bool has_body_id_sensors = false;
+  // Whether an area has an `exit_mask`.
+  bool has_exit_marks = false;
+  // Sorted by station.
+  std::vector<CalendarCoupling> calendar_couplings;
   // By how much the clocks of two sensors may differ.
   Duration clock_tolerance = 2 * kSecond;
 

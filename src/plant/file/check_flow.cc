@@ -143,7 +143,6 @@ void check_flow(PlantDraft& draft) {
     profile.has_objects |= object.is_declared();
     if (!object.can_hold_parts()) continue;
     profile.has_station |= is_station(object.type);
-    profile.has_main_flow |= !object.is_feeder;
   }
 }
 

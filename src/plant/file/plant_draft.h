@@ -64,6 +64,9 @@ void find_gate_dependents(PlantDefinition& plant);
 void assign_flow_ranks(ObjectDefinitions& objects);
 // Requires the results of check_flow.
 void assign_kpi_roles(PlantDefinition& plant);
+// Steps of assign_kpi_roles.
+void assign_exit_marks(PlantDefinition& plant);
+void find_calendar_couplings(PlantDefinition& plant);
 void assign_lps(PlantDraft& draft);
 void assign_positions(PlantDraft& draft);
 

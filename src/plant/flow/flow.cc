@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <optional>
 
+#include "plant/flow/area_exits.h"
 #include "plant/flow/jobs.h"
 #include "plant/flow/routing.h"
 #include "plant/flow/transfer_pauses.h"
@@ -36,8 +37,8 @@ void receive_part(AnyStep auto& step, const Event& event,
   }
   Slot arrival = {.part = message.part,
                   .arrival_time = event.send_time,
-                  .previous_object = message.number,
-                  .loop_depth = message.loop_depth};
+                  .packed_history = message.number,
+                  .high_exit_marks = message.high_exit_marks};
   if (step.get_core().has_tracking_flag(kHasAnnouncedParts)) [[unlikely]] {
     // Passing a copy keeps `arrival` in registers.
     Slot announced = arrival;
@@ -357,12 +358,6 @@ std::uint32_t select_leaving_part(const AnyStep auto& step) {
   return part;
 }
 
-[[gnu::cold, gnu::noinline]] void count_repeated_exit(Step& step,
-                                                      std::size_t output) {
-  if (std::ranges::count(step.get_object().repeated_exit_outputs, output) > 0)
-    ++step.upsert_record<RepeatedExitRecord>().count;
-}
-
 // Returns the number of parts that have left by `output`.
 std::uint64_t send_part(AnyStep auto& step, std::uint32_t position,
                         std::size_t output, Duration delay) {
@@ -371,7 +366,10 @@ std::uint64_t send_part(AnyStep auto& step, std::uint32_t position,
   if (forms_batches(step)) count_batch_part(step, slot.part);
   if (link.crosses_areas) {
     slot.part = clear_area_flags(slot.part);
-    if (slot.loop_depth != 0) count_repeated_exit(step, output);
+    if (step.get_plant().has_exit_marks) [[unlikely]] {
+      slot.set_exit_marks(
+          record_area_exit(step, slot.get_exit_marks(), link.peer));
+    }
   }
   Message message = create_part_message(step, MessageKind::kPart, slot);
   message.link = link.peer_link;
@@ -492,10 +490,11 @@ void handle_link_message(AnyStep auto& step, const Event& event,
 }
 
 void admit_part(AnyStep auto& step, const Slot& arrival) {
-  Slot& slot = step.append_slot() = {.part = arrival.part,
-                                     .arrival_time = arrival.arrival_time,
-                                     .previous_object = arrival.previous_object,
-                                     .loop_depth = arrival.loop_depth};
+  Slot& slot =
+      step.append_slot() = {.part = arrival.part,
+                            .arrival_time = arrival.arrival_time,
+                            .packed_history = arrival.packed_history,
+                            .high_exit_marks = arrival.high_exit_marks};
   if (slot.part.is_overdue) slot.part.is_overdue = false;
   ++step.get_core().admitted_count;
   begin_stay(step, slot);
@@ -508,9 +507,11 @@ void admit_part(AnyStep auto& step, const Slot& arrival) {
 Message create_part_message(const AnyStep auto& step, MessageKind kind,
                             const Slot& slot) {
   return {.kind = kind,
-          .loop_depth = slot.loop_depth,
-          .number = slot.arrival_time == step.get_time() ? slot.previous_object
-                                                         : step.get_index(),
+          .high_exit_marks = slot.high_exit_marks,
+          .number = slot.arrival_time == step.get_time()
+                        ? slot.packed_history
+                        : (slot.packed_history & ~Slot::kObjectMask) |
+                              step.get_index(),
           .part = slot.part};
 }
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "absl/container/inlined_vector.h"
+#include "plant/flow/area_exits.h"
 #include "plant/flow/ideal_time.h"
 #include "plant/orders/orders.h"
 #include "plant/resources/availability.h"
@@ -42,7 +43,8 @@ void discard_part(Step& step, Part part, DepartureReason reason) {
   }
 }
 
-void retire_part(Step& step, const Part& part, DepartureReason reason) {
+void retire_part(Step& step, const Slot& slot, DepartureReason reason) {
+  const Part& part = slot.part;
   const bool is_shipped = reason == DepartureReason::kShipped;
   if (is_shipped && step.get_view().copy_record<RecallRecord>().count > 0) {
     --step.upsert_record<RecallRecord>().count;
@@ -53,6 +55,7 @@ void retire_part(Step& step, const Part& part, DepartureReason reason) {
   (is_shipped ? totals.shipped_units : totals.scrapped_units) +=
       part.unit_count;
   ++(is_shipped ? totals.shipped_count : totals.scrapped_count);
+  if (is_shipped) count_repeated_exit(step, slot.get_exit_marks());
   discard_part(step, part, reason);
 }
 
@@ -194,10 +197,6 @@ void count_inspection(Step& step, Slot& slot) {
     part.has_failed_in_area = true;
   }
   part.is_reworked = has_failed;
-  // An inner loop does not end the repetition of an outer one.
-  if (const std::uint8_t depth = step.get_object().loop_depth;
-      depth != 0 && (slot.loop_depth == 0 || depth <= slot.loop_depth))
-    slot.loop_depth = has_failed ? depth : 0;
   part.needs_rework = false;
 }
 
@@ -412,7 +411,7 @@ bool retire_first_part(AnyStep auto& step) {
       step.kHasSpecialRules && step.get_slot(0).verdict == Verdict::kScrap;
   if (!is_scrap && !step.has_type(ObjectType::kSink)) return false;
   retire_part(
-      step, end_stay(step, 0).part,
+      step, end_stay(step, 0),
       is_scrap ? DepartureReason::kScrapped : DepartureReason::kShipped);
   return true;
 }

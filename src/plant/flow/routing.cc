@@ -135,6 +135,10 @@ std::optional<std::size_t> select_output(AnyStep auto& step, const Slot& slot) {
                                        : find_required_output(step, slot.part);
   if (!output) return select_free_output(step, slot.part);
   if (acquire_credit(step, *output, slot.part, false)) return output;
+  if (step.get_object().routing == Routing::kPercentage) {
+    static_cast<Step&>(step).upsert_record<SelectedOutputRecord>().output =
+        *output;
+  }
   return step.is_tracked() ? divert_part(step, slot, *output) : std::nullopt;
 }
 

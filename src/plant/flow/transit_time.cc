@@ -18,7 +18,7 @@ InTransitRecord create_transit_record(const Slot& arrival) {
           .send_time = arrival.arrival_time,
           .identity = {.id = arrival.part.id,
                        .arrival_time = arrival.arrival_time,
-                       .previous_object = arrival.previous_object,
+                       .previous_object = arrival.get_previous_object(),
                        .variant = arrival.part.variant,
                        .color = arrival.part.color,
                        .is_adopted = arrival.part.is_adopted != 0}};

@@ -14,6 +14,12 @@ namespace {
 
 using Reason = Wait::Reason;
 
+// Whether the object cannot proceed through the target of `wait`.
+bool is_unusable(const Wait& wait) {
+  return wait.reason == Reason::kClosedOutput ||
+         wait.reason == Reason::kUnselectedOutput;
+}
+
 void add_slot_waits(ObjectIndex index, const ObjectDefinition& object,
                     const Slot& slot, std::vector<Wait>& waits) {
   const std::size_t last = object.outputs.size() - 1;
@@ -77,7 +83,14 @@ void add_blocked_waits(ObjectIndex index, const ObjectDefinition& object,
         may_select_output(object, state, output))
       return;
   }
-  waits.insert(waits.end(), candidates.begin(), candidates.end());
+  for (Wait wait : candidates) {
+    const std::size_t output =
+        std::ranges::find(object.outputs, wait.target, &Link::peer) -
+        object.outputs.begin();
+    if (candidates.size() > 1 && !may_select_output(object, state, output))
+      wait.reason = Reason::kUnselectedOutput;
+    waits.push_back(wait);
+  }
 }
 
 // Returns whether an empty object refuses a part for lack of space beyond its
@@ -184,8 +197,7 @@ std::vector<bool> find_stuck_objects(std::size_t object_count,
   for (const Wait& wait : waits) {
     if (wait.reason == Reason::kPartAfterPause)
       paused_links.emplace(wait.target, wait.object);
-    if (wait.reason == Reason::kNone || wait.reason == Reason::kClosedOutput)
-      continue;
+    if (wait.reason == Reason::kNone || is_unusable(wait)) continue;
     is_stuck[wait.object] = true;
     waiters[wait.target].push_back(wait.object);
   }
@@ -250,7 +262,7 @@ std::vector<std::vector<ObjectIndex>> find_deadlocks(
   // One wait for each object, chosen independently of the order of `waits`.
   std::vector<Wait> chosen(object_count, {.target = kNoObject});
   for (const Wait& wait : waits) {
-    if (wait.reason == Reason::kClosedOutput) continue;
+    if (is_unusable(wait)) continue;
     Wait& best = chosen[wait.object];
     if (std::pair(wait.target, wait.reason) <
         std::pair(best.target, best.reason)) {

@@ -23,6 +23,8 @@ struct Wait {
     kPartAfterPause,
     // Like kSlot, but `target` is out of service, so it grants no slot.
     kClosedOutput,
+    // `target` has no slot, but the routing has selected another successor.
+    kUnselectedOutput,
   };
 
   ObjectIndex object = 0;

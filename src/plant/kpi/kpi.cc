@@ -1,6 +1,7 @@
 #include "plant/kpi/kpi.h"
 
 #include <algorithm>
+#include <functional>
 #include <nlohmann/json.hpp>
 #include <numeric>
 
@@ -9,6 +10,7 @@
 #include "base/record_codec.h"
 #include "plant/flow/ideal_time.h"
 #include "plant/flow/transit_time.h"
+#include "plant/kpi/station_load.h"
 #include "plant/state/current_object.h"
 #include "plant/state/held_parts.h"
 
@@ -19,16 +21,6 @@ constexpr auto kWorking = static_cast<std::size_t>(Activity::kWorking);
 constexpr auto kDown = static_cast<std::size_t>(Activity::kDown);
 constexpr auto kSetup = static_cast<std::size_t>(Activity::kSetup);
 constexpr auto kOffShiftIndex = static_cast<std::size_t>(Activity::kOffShift);
-
-struct ObjectCounters {
-  // Its job_count is the parts shipped.
-  KpiCounters counters;
-  std::int64_t sent_count = 0;
-  std::int64_t area_exit_count = 0;
-  // Those of the exits after which the body returns, or that it repeats.
-  std::int64_t repair_trip_count = 0;
-  YieldRecord yield;
-};
 
 bool is_equipment(const ObjectDefinition& object) {
   return is_station(object.type) && !object.is_device();
@@ -68,7 +60,7 @@ ObjectCounters read_counters(const ObjectDefinition& object,
   core.accumulate_until(time);
   const auto totals = state.copy_record<TotalsRecord>();
   ObjectCounters result = {
-      .repair_trip_count = state.copy_record<RepeatedExitRecord>().count,
+      .repeated_exit_count = state.copy_record<RepeatedExitRecord>().count,
       .yield = state.copy_record<YieldRecord>()};
   KpiCounters& counters = result.counters;
   counters.job_count = totals.shipped_count;
@@ -81,44 +73,9 @@ ObjectCounters read_counters(const ObjectDefinition& object,
   for (std::size_t output = 0; output < object.outputs.size(); ++output) {
     const std::int64_t count = count_departures(state, output);
     result.sent_count += count;
-    if (!object.outputs[output].crosses_areas) continue;
-    result.area_exit_count += count;
-    if (std::ranges::count(object.repair_trip_outputs, output) > 0)
-      result.repair_trip_count += count;
+    if (object.outputs[output].crosses_areas) result.area_exit_count += count;
   }
   return result;
-}
-
-void add_flow(const PlantDefinition& plant, const ObjectDefinition& object,
-              const ObjectCounters& own, FlowRules rules, KpiShare& share) {
-  const auto add_parts = [&](KpiCounters& counters) {
-    counters.scrap_count += own.counters.scrap_count;
-    counters.part_milliseconds += own.counters.part_milliseconds;
-  };
-  const YieldRecord& yield = own.yield;
-  const bool is_current = rules == FlowRules::kCurrent;
-  const AreaProfile& area = plant.area_profiles[object.area];
-  share.plant.job_count += own.counters.job_count;
-  share.area.job_count += own.counters.job_count;
-  // Components are no bodies.
-  const bool holds_bodies =
-      !object.is_feeder && !(is_current && object.holds_components);
-  if (holds_bodies) {
-    add_parts(share.plant);
-    share.plant.inspected_count += yield.plant_inspected_count;
-    share.plant.passed_count +=
-        yield.plant_inspected_count - yield.plant_failed_count;
-  }
-  if (holds_bodies || !(is_current ? area.has_bodies : area.has_main_flow)) {
-    add_parts(share.area);
-    share.area.job_count += own.area_exit_count;
-    if (is_current) share.area.job_count -= own.repair_trip_count;
-  } else if (is_current) {
-    return;
-  }
-  share.area.inspected_count += yield.area_inspected_count;
-  share.area.passed_count +=
-      yield.area_inspected_count - yield.area_failed_count;
 }
 
 std::int64_t get_transit_milliseconds(const Event& event, Time time) {
@@ -132,34 +89,42 @@ std::optional<double> compute_ratio(std::int64_t numerator,
   return static_cast<double>(numerator) / static_cast<double>(denominator);
 }
 
-void assign_bottlenecks(const PlantDefinition& plant, const KpiTotals& from,
-                        const KpiTotals& to, KpiReport& report) {
-  if (from.stations.size() != to.stations.size()) return;
-  std::vector<std::int64_t> active_times(plant.objects.size());
-  // An edit can move a station to another area.
-  absl::flat_hash_map<std::pair<ObjectIndex, AreaIndex>, std::int64_t>
-      area_times(to.stations.size());
-  for (const auto& [totals, sign] : {std::pair(&to, 1), std::pair(&from, -1)}) {
-    for (const ActiveTime& entry : totals->stations) {
-      active_times.at(entry.object) += sign * entry.milliseconds;
-      area_times[{entry.object, entry.area}] += sign * entry.milliseconds;
-    }
+std::optional<ActiveTime> add_object_share(const PlantDefinition& definition,
+                                           ObjectIndex index,
+                                           std::string_view state, Time time,
+                                           KpiShareGetter get_share,
+                                           const auto& add_counters) {
+  count_work_steps();
+  const StateView view(state);
+  const CurrentObject current(definition, index, view);
+  const ObjectDefinition& object = current.get_definition();
+  KpiShare& share = get_share(object.area);
+  add_counters(definition, object, read_counters(object, view, time), share);
+  if (is_equipment(object)) {
+    KpiCounters own;
+    add_activity(object, view, time, own);
+    share.plant += own;
+    share.area += own;
+    const auto& times = own.activity_milliseconds;
+    return ActiveTime{index, object.area,
+                      times[kWorking] + times[kDown] + times[kSetup],
+                      times[kOffShiftIndex]};
   }
-  // The lowest index wins a tie.
-  const auto consider_station = [](ObjectIndex object, std::int64_t time,
-                                   std::int64_t& max_time, Kpis& kpis) {
-    if (time > max_time || (time == max_time && object < kpis.bottleneck)) {
-      max_time = time;
-      kpis.bottleneck = object;
-    }
-  };
-  std::int64_t max_plant_time = 0;
-  std::vector<std::int64_t> max_area_times(report.areas.size());
-  for (const auto& [key, time] : area_times) {
-    const auto [object, area] = key;
-    consider_station(object, active_times[object], max_plant_time,
-                     report.plant);
-    consider_station(object, time, max_area_times.at(area), report.areas[area]);
+  if (!definition.area_profiles[object.area].has_station) {
+    add_activity(object, view, time, share.area);
+  }
+  if (definition.objects[index].type != ObjectType::kSpare) return std::nullopt;
+  return ActiveTime{index, object.area};
+}
+
+void add_event_share(const PlantDefinition& definition, const Event& event,
+                     Time time, KpiShareGetter get_share,
+                     const auto& add_counters) {
+  if (const auto milliseconds = get_transit_milliseconds(event, time)) {
+    const ObjectDefinition& object = definition.objects[event.receiver];
+    add_counters(definition, object,
+                 {.counters = {.part_milliseconds = milliseconds}},
+                 get_share(object.area));
   }
 }
 
@@ -202,40 +167,36 @@ void KpiTotals::add_share(AreaIndex area, const KpiShare& share) {
   areas[area] += share.area;
 }
 
+void add_flow(const PlantDefinition& plant, const ObjectDefinition& object,
+              const ObjectCounters& own, KpiShare& share) {
+  const auto add_parts = [&](KpiCounters& counters,
+                             std::int64_t inspected_count,
+                             std::int64_t failed_count) {
+    counters.scrap_count += own.counters.scrap_count;
+    counters.part_milliseconds += own.counters.part_milliseconds;
+    counters.inspected_count += inspected_count;
+    counters.passed_count += inspected_count - failed_count;
+  };
+  const YieldRecord& yield = own.yield;
+  share.plant.job_count += own.counters.job_count;
+  share.area.job_count += own.counters.job_count;
+  if (object.holds_bodies())
+    add_parts(share.plant, yield.plant_inspected_count,
+              yield.plant_failed_count);
+  if (!plant.counts_in_area(object)) return;
+  add_parts(share.area, yield.area_inspected_count, yield.area_failed_count);
+  share.area.job_count += own.area_exit_count - own.repeated_exit_count;
+}
+
 [[gnu::flatten]] std::optional<ActiveTime> add_object_kpis(
     const PlantDefinition& definition, ObjectIndex index,
-    std::string_view state, Time time, KpiShareGetter get_share,
-    FlowRules rules) {
-  count_work_steps();
-  const StateView view(state);
-  const CurrentObject current(definition, index, view);
-  const ObjectDefinition& object = current.get_definition();
-  KpiShare& share = get_share(object.area);
-  add_flow(definition, object, read_counters(object, view, time), rules, share);
-  if (is_equipment(object)) {
-    KpiCounters own;
-    add_activity(object, view, time, own);
-    share.plant += own;
-    share.area += own;
-    const auto& times = own.activity_milliseconds;
-    return ActiveTime{index, object.area,
-                      times[kWorking] + times[kDown] + times[kSetup]};
-  }
-  if (!definition.area_profiles[object.area].has_station) {
-    add_activity(object, view, time, share.area);
-  }
-  if (definition.objects[index].type != ObjectType::kSpare) return std::nullopt;
-  return ActiveTime{index, object.area};
+    std::string_view state, Time time, KpiShareGetter get_share) {
+  return add_object_share(definition, index, state, time, get_share, add_flow);
 }
 
 void add_event_kpis(const PlantDefinition& definition, const Event& event,
-                    Time time, KpiShareGetter get_share, FlowRules rules) {
-  if (const auto milliseconds = get_transit_milliseconds(event, time)) {
-    const ObjectDefinition& object = definition.objects[event.receiver];
-    add_flow(definition, object,
-             {.counters = {.part_milliseconds = milliseconds}}, rules,
-             get_share(object.area));
-  }
+                    Time time, KpiShareGetter get_share) {
+  add_event_share(definition, event, time, get_share, add_flow);
 }
 
 void prefetch_object_kpis(const PlantDefinition& definition, ObjectIndex index,
@@ -253,19 +214,20 @@ void prefetch_object_kpis(const PlantDefinition& definition, ObjectIndex index,
 }
 
 KpiTotals count_kpis(const PlantDefinition& definition,
-                     const Snapshot& snapshot, FlowRules rules) {
+                     const Snapshot& snapshot, FlowAdder add_counters) {
   KpiTotals totals = {.time = snapshot.time};
   std::map<AreaIndex, KpiShare> shares;
   const auto get_share = [&](AreaIndex area) -> KpiShare& {
     return shares[area];
   };
   for (const ObjectState& state : snapshot.objects) {
-    const std::optional<ActiveTime> station = add_object_kpis(
-        definition, state.object, state.bytes, snapshot.time, get_share, rules);
+    const std::optional<ActiveTime> station =
+        add_object_share(definition, state.object, state.bytes, snapshot.time,
+                         get_share, add_counters);
     if (station) totals.stations.push_back(*station);
   }
   for (const Event& event : snapshot.pending_events) {
-    add_event_kpis(definition, event, snapshot.time, get_share, rules);
+    add_event_share(definition, event, snapshot.time, get_share, add_counters);
   }
   for (const auto& [area, share] : shares) totals.add_share(area, share);
   return totals;
@@ -326,7 +288,7 @@ absl::StatusOr<KpiTotals> decode_kpi_totals(std::string_view bytes) {
 }
 
 Kpis derive_kpis(const KpiCounters& from, const KpiCounters& to,
-                 Duration interval, FlowRules rules) {
+                 Duration interval) {
   count_work_steps(2);
   Kpis kpis;
   if (interval <= 0) return kpis;
@@ -353,29 +315,63 @@ Kpis derive_kpis(const KpiCounters& from, const KpiCounters& to,
     kpis.activity_shares[activity] =
         compute_ratio(times[activity], total).value_or(0);
   }
-  std::int64_t ideal_time = to.ideal_milliseconds - from.ideal_milliseconds;
   // A job that evidence takes away loses its progress from before the interval.
-  if (rules == FlowRules::kCurrent)
-    ideal_time = std::max<std::int64_t>(ideal_time, 0);
+  const std::int64_t ideal_time = std::max<std::int64_t>(
+      to.ideal_milliseconds - from.ideal_milliseconds, 0);
   kpis.oee = compute_ratio(ideal_time, total - times[kOffShiftIndex]);
   if (kpis.oee) *kpis.oee *= kpis.first_pass_yield.value_or(1);
   return kpis;
 }
 
 KpiReport derive_kpi_report(const PlantDefinition& definition,
-                            const KpiTotals& from, const KpiTotals& to,
-                            FlowRules rules) {
+                            const KpiTotals& from, const KpiTotals& to) {
   const Duration interval = to.time - from.time;
-  KpiReport report = {derive_kpis(from.plant, to.plant, interval, rules),
+  KpiReport report = {derive_kpis(from.plant, to.plant, interval),
                       std::vector<Kpis>(definition.areas.size())};
   for (const auto& [area, counters] : to.areas) {
     const auto earlier = from.areas.find(area);
     report.areas.at(area) = derive_kpis(
         earlier == from.areas.end() ? KpiCounters{} : earlier->second, counters,
-        interval, rules);
+        interval);
   }
-  assign_bottlenecks(definition, from, to, report);
+  StationLoadMeter meter(definition, {from.time, to.time});
+  assign_bottlenecks(from, to,
+                     std::bind_front(&StationLoadMeter::compute_load, &meter),
+                     report);
   return report;
+}
+
+void assign_bottlenecks(
+    const KpiTotals& from, const KpiTotals& to,
+    absl::FunctionRef<std::int64_t(const ActiveTime&)> compute_load,
+    KpiReport& report) {
+  if (from.stations.size() != to.stations.size()) return;
+  // An edit can move a station to another area. The plant is the last scope.
+  const AreaIndex plant_scope = report.areas.size();
+  absl::flat_hash_map<std::pair<ObjectIndex, AreaIndex>, ActiveTime> increases(
+      2 * to.stations.size());
+  for (const auto& [totals, sign] : {std::pair(&to, 1), std::pair(&from, -1)}) {
+    for (const ActiveTime& entry : totals->stations) {
+      for (const AreaIndex scope : {entry.area, plant_scope}) {
+        increases.try_emplace({entry.object, scope}, ActiveTime{entry.object})
+            .first->second.add_times(entry, sign);
+      }
+    }
+  }
+  report.plant.bottleneck.reset();
+  for (Kpis& kpis : report.areas) kpis.bottleneck.reset();
+  std::vector<std::int64_t> max_loads(plant_scope + 1);
+  for (const auto& [key, increase] : increases) {
+    const auto [object, scope] = key;
+    Kpis& kpis = scope == plant_scope ? report.plant : report.areas.at(scope);
+    const std::int64_t load = compute_load(increase);
+    // The lowest index wins a tie.
+    if (load > max_loads[scope] ||
+        (load == max_loads[scope] && object < kpis.bottleneck)) {
+      max_loads[scope] = load;
+      kpis.bottleneck = object;
+    }
+  }
 }
 
 nlohmann::json convert_to_json(const PlantDefinition& definition,

@@ -13,6 +13,7 @@
 #include "absl/status/statusor.h"
 #include "kernel/snapshot.h"
 #include "plant/definition/definition.h"
+#include "plant/state/records.h"
 
 namespace twinwarp::plant {
 
@@ -43,11 +44,17 @@ struct KpiCounters {
 
 struct ActiveTime {
   bool operator==(const ActiveTime&) const = default;
+  // Adds the times of `other`, multiplied by `sign`.
+  void add_times(const ActiveTime& other, int sign) {
+    milliseconds += sign * other.milliseconds;
+    off_shift_milliseconds += sign * other.off_shift_milliseconds;
+  }
 
   ObjectIndex object = 0;
   AreaIndex area = 0;
   // Working, down or in setup.
   std::int64_t milliseconds = 0;
+  std::int64_t off_shift_milliseconds = 0;
 };
 
 // What some objects of one area add to the counters of the plant and the area.
@@ -72,27 +79,38 @@ struct KpiTotals {
   std::vector<ActiveTime> stations;
 };
 
-// Up to model version 3, a repair trip counted as a job of the area, only
-// feeders held components, and `oee` could be negative.
-enum class FlowRules { kCurrent, kVersion3 };
-
 // These add the state of one object, or one pending event, at `time` to
 // get_share(area). An object returns its entry of KpiTotals::stations, if any.
 using KpiShareGetter = absl::FunctionRef<KpiShare&(AreaIndex)>;
-std::optional<ActiveTime> add_object_kpis(
-    const PlantDefinition& definition, ObjectIndex index,
-    std::string_view state, Time time, KpiShareGetter get_share,
-    FlowRules rules = FlowRules::kCurrent);
+std::optional<ActiveTime> add_object_kpis(const PlantDefinition& definition,
+                                          ObjectIndex index,
+                                          std::string_view state, Time time,
+                                          KpiShareGetter get_share);
 void add_event_kpis(const PlantDefinition& definition, const Event& event,
-                    Time time, KpiShareGetter get_share,
-                    FlowRules rules = FlowRules::kCurrent);
+                    Time time, KpiShareGetter get_share);
 // Loads into the cache what add_object_kpis reads.
 void prefetch_object_kpis(const PlantDefinition& definition, ObjectIndex index,
                           std::string_view state);
 
+// The counters of one object, without its activities.
+struct ObjectCounters {
+  // Its job_count is the parts shipped.
+  KpiCounters counters;
+  std::int64_t sent_count = 0;
+  std::int64_t area_exit_count = 0;
+  // The exits and shipments of parts that had left the area before.
+  std::int64_t repeated_exit_count = 0;
+  YieldRecord yield;
+};
+
+// Adds `own` to the scopes in which the parts of `object` count.
+void add_flow(const PlantDefinition& plant, const ObjectDefinition& object,
+              const ObjectCounters& own, KpiShare& share);
+using FlowAdder = absl::FunctionRef<decltype(add_flow)>;
+
 KpiTotals count_kpis(const PlantDefinition& definition,
                      const Snapshot& snapshot,
-                     FlowRules rules = FlowRules::kCurrent);
+                     FlowAdder add_counters = add_flow);
 
 // Requires: `snapshot` holds `object`.
 KpiCounters count_object_kpis(const PlantDefinition& definition,
@@ -111,13 +129,13 @@ struct Kpis {
   std::optional<double> oee;
   // Fractions that sum to 1, or all 0 for an empty interval.
   std::array<double, kActivityNames.size()> activity_shares{};
-  // The station that was active longest.
+  // The station with the highest load; see StationLoadMeter.
   std::optional<ObjectIndex> bottleneck;
 };
 
 // Leaves Kpis::bottleneck absent.
 Kpis derive_kpis(const KpiCounters& from, const KpiCounters& to,
-                 Duration interval, FlowRules rules = FlowRules::kCurrent);
+                 Duration interval);
 
 struct KpiReport {
   Kpis plant;
@@ -127,8 +145,14 @@ struct KpiReport {
 
 // Requires: `from` and `to` cover the same objects of the same timeline.
 KpiReport derive_kpi_report(const PlantDefinition& definition,
-                            const KpiTotals& from, const KpiTotals& to,
-                            FlowRules rules = FlowRules::kCurrent);
+                            const KpiTotals& from, const KpiTotals& to);
+
+// Replaces each bottleneck of `report` by the station for whose increase
+// `compute_load` is highest.
+void assign_bottlenecks(
+    const KpiTotals& from, const KpiTotals& to,
+    absl::FunctionRef<std::int64_t(const ActiveTime&)> compute_load,
+    KpiReport& report);
 
 // Returns the fields of `kpis` by name, with null for absent ones, the shares
 // as "working_share" and so on, and the bottleneck as an object name.

@@ -34,8 +34,8 @@ inline std::optional<Slot> find_part_in_transit(const Event& event) {
     return std::nullopt;
   return Slot{.part = message.part,
               .arrival_time = event.send_time,
-              .previous_object = message.number,
-              .loop_depth = message.loop_depth};
+              .packed_history = message.number,
+              .high_exit_marks = message.high_exit_marks};
 }
 
 // Calls visit(object, slot, holding) for each part in `snapshot`.

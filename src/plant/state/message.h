@@ -19,7 +19,7 @@ enum class MessageKind : std::uint8_t {
   kCharged,
 
   // Downstream. `link` is the receiver's input.
-  // `number` is the previous object of `part`.
+  // `number` is the Slot::packed_history of `part`.
   kPart,
   // Asks for a credit. With `flag`, the receiver replies kCredit or kBusy.
   kRequest,
@@ -61,7 +61,7 @@ enum class MessageKind : std::uint8_t {
   // The reply to kLookup: `link` is a SightingStage, and `number` the holder.
   kLookupReply,
   // Precedes a kClaim: the identity that the claimed part gets in exchange.
-  // `number` is its previous object.
+  // `number` is as for kPart.
   kOffer,
   // To the holder of `part`: send its identity, or with `flag` the whole part.
   kClaim,
@@ -137,8 +137,8 @@ enum class MessageKind : std::uint8_t {
 struct Message {
   MessageKind kind = MessageKind::kTimer;
   bool flag : 1 = false;
-  // The Slot::loop_depth of `part`.
-  std::uint8_t loop_depth : 7 = 0;
+  // The Slot::high_exit_marks of `part`.
+  std::uint8_t high_exit_marks : 7 = 0;
   std::uint16_t link = 0;
   std::uint32_t number = 0;
   Part part = {.carrier_pool = 0};

@@ -258,8 +258,7 @@ struct RequestedPartRecord {
   std::uint32_t color = 0;
 };
 
-// The repaired bodies that have left by
-// ObjectDefinition::repeated_exit_outputs.
+// The parts that have left the area here, or shipped, and had left it before.
 struct RepeatedExitRecord {
   static constexpr RecordKind kKind = RecordKind::kRepeatedExit;
 

@@ -110,6 +110,25 @@ enum class Stage : std::uint8_t {
 enum class Verdict : std::uint8_t { kNone, kPass, kRework, kScrap };
 
 struct Slot {
+  static constexpr int kObjectBitCount = 22;
+  static constexpr std::uint32_t kObjectMask = (1U << kObjectBitCount) - 1;
+
+  ObjectIndex get_previous_object() const {
+    const ObjectIndex object = packed_history & kObjectMask;
+    return object == kObjectMask ? kNoObject : object;
+  }
+  void set_previous_object(ObjectIndex object) {
+    packed_history = (packed_history & ~kObjectMask) | (object & kObjectMask);
+  }
+  ExitMarks get_exit_marks() const {
+    return packed_history >> kObjectBitCount | high_exit_marks
+                                                   << (32 - kObjectBitCount);
+  }
+  void set_exit_marks(ExitMarks marks) {
+    packed_history = (packed_history & kObjectMask) | std::uint32_t{marks}
+                                                          << kObjectBitCount;
+    high_exit_marks = marks >> (32 - kObjectBitCount);
+  }
   bool is_awaiting_reading() const {
     return stage == Stage::kAwaitingReading || stage == Stage::kLongOverdue;
   }
@@ -118,19 +137,18 @@ struct Slot {
   Time arrival_time = 0;
   // The value of Core::work_clock at which the job ends.
   Duration ready_clock = 0;
-  ObjectIndex previous_object = kNoObject;
+  // The previous object, and above it the low 10 bits of the ExitMarks.
+  std::uint32_t packed_history = kObjectMask;
   std::uint16_t vehicle = kNoIndex;
   Stage stage = Stage::kWaiting;
   // GCC 12 rejects a default initializer here, so write `Slot slot{}`.
   Verdict verdict : 2;
-  // The ObjectDefinition::loop_depth of the outermost repair loop that the part
-  // repeats, or 0.
-  std::uint8_t loop_depth : 6 = 0;
+  std::uint8_t high_exit_marks : 6 = 0;
 };
 
 // All of its bytes are zero.
 inline constexpr Slot kEmptySlot = {
-    .part = {.carrier_pool = 0}, .previous_object = 0, .vehicle = 0};
+    .part = {.carrier_pool = 0}, .packed_history = 0, .vehicle = 0};
 
 struct OutputState {
   enum class Request : std::uint16_t {

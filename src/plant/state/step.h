@@ -187,7 +187,7 @@ class BasicStep {
   void send_message(ObjectIndex receiver, Duration delay,
                     const Message& message) {
     new (&context_.emplace_event(receiver, delay))
-        Message{message.kind, message.flag,   message.loop_depth,
+        Message{message.kind, message.flag,   message.high_exit_marks,
                 message.link, message.number, message.part};
   }
   void send_over_link(const Link& link, Message message) {

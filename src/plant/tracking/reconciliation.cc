@@ -461,8 +461,8 @@ void handle_claim_reply(Step& step, const Message& reply) {
     record_discrepancy(step, Discrepancy::kRelocated, reply.part.id);
     admit_part(step, {.part = reply.part,
                       .arrival_time = step.get_time(),
-                      .previous_object = reply.number,
-                      .loop_depth = reply.loop_depth});
+                      .packed_history = reply.number,
+                      .high_exit_marks = reply.high_exit_marks});
   } else if (passed_id) {
     record_discrepancy(step, Discrepancy::kExchanged, reply.part.id);
     record_overtaking(step, *passed_id, reply.link == kExchangedAndWithdrawn);

@@ -102,7 +102,7 @@ inline void assign_identity(Slot& slot, const Identity& identity) {
   slot.part.color = identity.color;
   slot.part.is_adopted = identity.is_adopted;
   slot.arrival_time = identity.arrival_time;
-  slot.previous_object = identity.previous_object;
+  slot.set_previous_object(identity.previous_object);
 }
 // Returns the record of the part that `arrival` is as its sender knew it.
 inline const InTransitRecord* find_announcement(const StateView& state,

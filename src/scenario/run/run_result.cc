@@ -5,6 +5,7 @@
 #include "base/cooperative_yield.h"
 #include "base/record_codec.h"
 #include "plant/kpi/deadlock.h"
+#include "plant/kpi/station_load.h"
 
 namespace twinwarp {
 namespace {
@@ -103,26 +104,33 @@ void KpiRecorder::record_totals(plant::KpiTotals totals) {
   if (!std::ranges::is_sorted(stations, {}, &plant::ActiveTime::object)) {
     std::ranges::sort(stations, {}, &plant::ActiveTime::object);
   }
-  if (result_.samples().empty() || totals.time == window_start_time_)
+  if (result_.samples().empty() || totals.time == window_start_time_) {
     first_stations_ = stations;
+    first_time_ = totals.time;
+  }
   if (!result_.samples().empty()) {
-    record_bottlenecks(previous_stations_, stations, *result_.add_intervals());
-    record_bottlenecks(first_stations_, stations,
+    record_bottlenecks(previous_stations_, stations,
+                       {previous_time_, totals.time}, *result_.add_intervals());
+    record_bottlenecks(first_stations_, stations, {first_time_, totals.time},
                        *result_.add_cumulative_intervals());
   }
   if (window_end_time_ < end_time_) {
     if (totals.time == window_end_time_) window_end_stations_ = stations;
     if (totals.time == end_time_)
       record_bottlenecks(window_end_stations_, stations,
+                         {window_end_time_, end_time_},
                          *result_.mutable_extension_interval());
   }
   result_.add_samples(plant::encode_kpi_totals(totals));
   previous_stations_ = std::move(stations);
+  previous_time_ = totals.time;
 }
 
 void KpiRecorder::record_bottlenecks(const std::vector<plant::ActiveTime>& from,
                                      const std::vector<plant::ActiveTime>& to,
+                                     plant::Interval times,
                                      pb::RunResult::Interval& interval) const {
+  plant::StationLoadMeter meter(*definition_, times);
   pb::Bottleneck candidate;
   pb::Bottleneck* longest = nullptr;
   for (std::size_t index = 0; index < to.size(); ++index) {
@@ -130,8 +138,9 @@ void KpiRecorder::record_bottlenecks(const std::vector<plant::ActiveTime>& from,
       longest = &(*interval.mutable_area_bottlenecks())[to[index].area];
     }
     candidate.set_object(to[index].object);
-    candidate.set_milliseconds(to[index].milliseconds -
-                               from[index].milliseconds);
+    plant::ActiveTime increase = to[index];
+    increase.add_times(from[index], -1);
+    candidate.set_milliseconds(meter.compute_load(increase));
     update_longest_active(candidate, *longest);
   }
 }

@@ -39,6 +39,7 @@ class KpiRecorder : public RunRecorder {
  private:
   void record_bottlenecks(const std::vector<plant::ActiveTime>& from,
                           const std::vector<plant::ActiveTime>& to,
+                          plant::Interval times,
                           pb::RunResult::Interval& interval) const;
   void record_final_state(const Snapshot& snapshot);
 
@@ -51,6 +52,9 @@ class KpiRecorder : public RunRecorder {
   std::vector<plant::ActiveTime> first_stations_;
   std::vector<plant::ActiveTime> previous_stations_;
   std::vector<plant::ActiveTime> window_end_stations_;
+  // Of first_stations_ and previous_stations_.
+  Time first_time_ = 0;
+  Time previous_time_ = 0;
   pb::RunResult result_;
 };
 

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <utility>
+#include <vector>
+
+#include "plant/kpi/kpi.h"
+
+namespace twinwarp::plant {
+
+// Ranks the stations for Kpis::bottleneck. See journal/bottleneck.md.
+class StationLoadMeter {
+ public:
+  StationLoadMeter(const PlantDefinition& plant, Interval interval)
+      : plant_(plant), interval_(interval) {}
+
+  // Returns the active share of the time in which the calendars let the station
+  // work, times the interval in milliseconds. `increase` is over the interval.
+  std::int64_t compute_load(const ActiveTime& increase);
+
+ private:
+  // Of one calendar in the interval.
+  struct ShiftOverlap {
+    Duration off_shift_time = 0;
+    // Its time on shift in each pause of another calendar.
+    std::vector<Duration> pause_times;
+  };
+
+  const ShiftOverlap& compute_overlap(std::uint16_t calendar,
+                                      std::uint16_t other_calendar);
+
+  const PlantDefinition& plant_;
+  const Interval interval_;
+  std::map<std::pair<std::uint16_t, std::uint16_t>, ShiftOverlap> overlaps_;
+};
+
+}  // namespace twinwarp::plant
