@@ -39,6 +39,8 @@ void compare_field(json subject, const std::string& field, json from, json to,
     if (!to.is_null()) difference.ignored_fields.insert(field);
     return;
   }
+  // Once it is stored, it only repeats time_zone.
+  if (field == "utc_offsets_zone" && !from.is_null()) return;
   if (field == "utc_offsets") erase_common_offsets(from, to);
   subject.update({{"change", field == "name" ? "renamed" : "changed"},
                   {"field", field},

@@ -354,6 +354,7 @@ TEST(EquivalenceTest, DownloadedOffsetsNeverOverrideAnotherTimeZone) {
   for (const char* const name : {"days", "renamed"}) {
     EditedPlant line = start_oven_line();
     line.file["calendars"] = R"([{"name":"days","time_zone":"Europe/Berlin",
+        "utc_offsets_zone":"Europe/Berlin",
         "utc_offsets":[[0,3600]],"shifts":[{"start":"06:00","end":"22:00"}]}])"_json;
     line.apply_file();
     json& calendar = line.file["calendars"][0];

@@ -30,18 +30,12 @@ std::string minify_json(std::string_view text) {
   return minified;
 }
 
-absl::StatusOr<std::string> read_delta_base(
-    const ModelSource& source,
-    const std::function<void(std::string_view)>& visit_file) {
+absl::StatusOr<std::string> read_delta_base(const ModelSource& source) {
   TWINWARP_ASSIGN_OR_RETURN(std::string base,
                             decompress_bytes(source.definition));
   base = minify_json(base);
-  if (visit_file) visit_file(base);
   for (const std::string& delta : source.deltas) {
     TWINWARP_ASSIGN_OR_RETURN(base, decompress_delta(base, delta));
-    if (!visit_file) continue;
-    TWINWARP_ASSIGN_OR_RETURN(const auto plant, decode_revised_plant(base));
-    visit_file(plant.file());
   }
   return base;
 }

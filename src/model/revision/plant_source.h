@@ -1,6 +1,5 @@
 #pragma once
 
-#include <functional>
 #include <memory>
 #include <string>
 #include <vector>
@@ -20,11 +19,8 @@ namespace twinwarp {
 // Requires: `text` is valid JSON, possibly after a byte order mark.
 std::string minify_json(std::string_view text);
 
-// Returns the bytes against which the next delta is compressed. Passes the
-// plant file of each revision to `visit_file`, oldest first.
-absl::StatusOr<std::string> read_delta_base(
-    const ModelSource& source,
-    const std::function<void(std::string_view)>& visit_file = nullptr);
+// Returns the bytes against which the next delta is compressed.
+absl::StatusOr<std::string> read_delta_base(const ModelSource& source);
 
 // Revision 0 has no numbering.
 absl::StatusOr<pb::RevisedPlant> read_revised_plant(const ModelSource& source);

@@ -136,28 +136,4 @@ absl::StatusOr<std::vector<UtcOffset>> load_utc_offsets(
   return offsets;
 }
 
-bool matches_time_zone(const Calendar& calendar, std::string_view time_zone) {
-  constexpr Time kFirstTime = 1514764800 * kSecond;
-  constexpr Time kLastTime = kFirstTime + 5 * (365 * kDay);
-  // A list whose first transition is that late is the user's own.
-  if (calendar.utc_offsets.size() > 1 &&
-      calendar.utc_offsets[1].begin > kLastTime)
-    return true;
-  auto offsets = load_utc_offsets(std::string(time_zone));
-  if (!offsets.ok()) return true;
-  // So is one nonzero offset that the zone uses: it disables daylight saving.
-  const Duration first_offset = calendar.utc_offsets[0].offset;
-  if (calendar.utc_offsets.size() == 1 && first_offset != 0 &&
-      std::ranges::count(*offsets, first_offset, &UtcOffset::offset) > 0)
-    return true;
-  Calendar expected;
-  expected.utc_offsets = *std::move(offsets);
-  for (Time time = std::max(kFirstTime, calendar.utc_offsets[0].begin);
-       time < kLastTime; time += kDay) {
-    if (calendar.convert_to_local(time) != expected.convert_to_local(time))
-      return false;
-  }
-  return true;
-}
-
 }  // namespace twinwarp::plant

@@ -66,8 +66,4 @@ std::optional<Time> parse_local_time(const char* format, std::string_view text);
 absl::StatusOr<std::vector<UtcOffset>> load_utc_offsets(
     const std::string& time_zone);
 
-// Compares the years 2018 to 2022, on which the tzdata releases since then
-// agree. Stored offsets need no tzdata, so an unknown zone matches.
-bool matches_time_zone(const Calendar& calendar, std::string_view time_zone);
-
 }  // namespace twinwarp::plant

@@ -203,6 +203,21 @@ absl::StatusOr<SensorRemovalChange> parse_sensor_removal(
   return SensorRemovalChange{sensor, removal.is_removed};
 }
 
+// Such an oven would reserve a slot beyond `buffer` without having a part.
+absl::Status check_zero_capacity(const PlantDefinition& plant,
+                                 const ObjectDefinition& buffer) {
+  for (const Link& input : buffer.inputs) {
+    const ObjectDefinition& oven = plant.objects[input.peer];
+    if (oven.reserves_exit && !oven.has_default_reservation) {
+      return absl::InvalidArgumentError(
+          fmt::format("must leave a capacity of at least 1, because the "
+                      "preceding oven \"{}\" has reserve_exit=true",
+                      oven.name));
+    }
+  }
+  return absl::OkStatus();
+}
+
 }  // namespace
 
 bool has_parameter(const ObjectDefinition& object, Parameter parameter) {
@@ -291,6 +306,8 @@ absl::StatusOr<ParameterChange> interpret_change(const PlantDefinition& plant,
     default:
       TWINWARP_RETURN_IF_ERROR(
           update_parameters(plant, object.type, current, parameter, value));
+      if (parameter == Parameter::kCapacity && current.capacity == 0)
+        TWINWARP_RETURN_IF_ERROR(check_zero_capacity(plant, object));
       return current;
   }
 }

@@ -29,13 +29,13 @@ TEST(KpiRolesTest, LaterReworkLinkDoesNotMakeARepairATrip) {
       200);
 }
 
-TEST(KpiRolesTest, LargestShareDecidesWhetherARepairIsATrip) {
+TEST(KpiRolesTest, BodyCountsOnceWhicheverShareReturnsFromRepair) {
   for (const char* shares :
        {R"("audit":99,"queue":1)", R"("audit":1,"queue":99)"}) {
     const std::string fields = fmt::format(
         R"("next":["audit","queue"],"routing":"percentage","shares":{{{}}})",
         shares);
-    EXPECT_NEAR(count_jobs_before_repair(fields, ""), 200, 4) << shares;
+    EXPECT_EQ(count_jobs_before_repair(fields, ""), 200) << shares;
   }
 }
 

@@ -116,6 +116,8 @@ void create_links(PlantDraft& draft, ObjectIndex index,
         .crosses_areas = draft.plant.objects[sender].area != object.area,
         .delay = fields.link_delay};
     object.inputs.push_back(link);
+    draft.plant.objects[sender].may_abandon_requests |=
+        successors.size() > 1 && object.may_route_requests();
     Links& outputs = draft.plant.objects[sender].outputs;
     outputs.resize(successors.size());
     Link& output = outputs[link.peer_link] = link;

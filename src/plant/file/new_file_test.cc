@@ -38,10 +38,14 @@ TEST(NewFileTest, OffsetsOfAnotherTimeZoneAreIgnored) {
     EXPECT_EQ(get_offsets(parse_plant(file.dump())), expected);
     const std::string pinned = unwrap_result(pin_plant(file.dump()));
     EXPECT_EQ(get_offsets(parse_revision(pinned, nullptr)), expected);
-    EXPECT_EQ(get_offsets(parse_revision(file.dump(), nullptr)), stored);
   }
+  calendar.erase("utc_offsets_zone");
+  EXPECT_EQ(get_offsets(parse_revision(file.dump(), nullptr)), stored);
+  // Moscow once had the offset of Dubai.
   calendar.update(
-      R"({"time_zone":"Europe/Berlin","utc_offsets":[[0,3600]]})"_json);
+      R"({"time_zone":"Europe/Moscow","utc_offsets":[[0,14400]]})"_json);
+  EXPECT_EQ(get_offsets(parse_plant(file.dump())).back().offset, 3 * kHour);
+  calendar["utc_offsets_zone"] = "Europe/Moscow";
   EXPECT_EQ(get_offsets(parse_plant(file.dump())).size(), 1);
 }
 

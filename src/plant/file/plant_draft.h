@@ -11,7 +11,7 @@
 
 namespace twinwarp::plant {
 
-// Only the `utc_offsets` of a new file are compared with tzdata.
+// A stored file must keep the meaning that it had when it was stored.
 enum class FileOrigin { kNew, kStored };
 
 // The fields of an object that take effect once all objects have been read.

@@ -173,7 +173,9 @@ absl::StatusOr<std::shared_ptr<const PlantDefinition>> parse_plant(
 void pin_time_zones(const PlantDefinition& plant,
                     nlohmann::ordered_json& file) {
   for (std::size_t index = 0; index < plant.calendars.size(); ++index) {
-    auto& offsets = file["calendars"][index]["utc_offsets"] = nullptr;
+    auto& calendar = file["calendars"][index];
+    calendar["utc_offsets_zone"] = calendar["time_zone"].get<std::string>();
+    auto& offsets = calendar["utc_offsets"] = nullptr;
     for (const UtcOffset& entry : plant.calendars[index].utc_offsets) {
       offsets.push_back({entry.begin / kSecond, entry.offset / kSecond});
     }

@@ -43,8 +43,8 @@ std::vector<PlantError> validate_plant(std::string_view text);
 absl::StatusOr<std::shared_ptr<const PlantDefinition>> parse_plant(
     std::string_view text);
 
-// The same for any revision of a cluster's plant, whose `utc_offsets` are not
-// compared with tzdata. `numbering` is null for revision 0.
+// The same for a stored revision of a cluster's plant. `numbering` is null for
+// revision 0.
 absl::StatusOr<std::shared_ptr<PlantDefinition>> parse_revision(
     std::string_view text, const pb::Numbering* numbering);
 

@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <bitset>
 
 #include "absl/time/civil_time.h"
 #include "absl/time/time.h"
@@ -22,35 +23,101 @@ Duration read_time_of_day(FieldReader& reader, std::string_view field) {
   return time.value_or(0);
 }
 
-std::vector<Interval> read_weekly_intervals(
-    FieldReader& calendar, std::string_view field,
-    std::vector<std::string>* names = nullptr) {
+// Returns one interval for each of the entry's days.
+std::vector<Interval> read_weekly_intervals(FieldReader& reader) {
   std::vector<Interval> intervals;
-  for (const JsonElement element : calendar.read_array(field)) {
-    FieldReader reader = calendar.read_nested(field, element);
-    const Duration begin = read_time_of_day(reader, "start") % kDay;
-    Duration end = read_time_of_day(reader, "end");
-    if (end <= begin) end += kDay;
-    std::vector<std::string_view> days = reader.read_strings("days");
-    if (!reader.has_field("days"))
-      days.assign(kDayNames.begin(), kDayNames.end());
-    for (const std::string_view name : days) {
-      if (const auto day = find_name<Duration>(kDayNames, name)) {
-        intervals.push_back({*day * kDay + begin, *day * kDay + end});
-      } else {
-        reader.add_error("days",
-                         "must list mon, tue, wed, thu, fri, sat or sun");
-      }
+  const Duration begin = read_time_of_day(reader, "start") % kDay;
+  Duration end = read_time_of_day(reader, "end");
+  if (end <= begin) end += kDay;
+  std::vector<std::string_view> days = reader.read_strings("days");
+  if (!reader.has_field("days"))
+    days.assign(kDayNames.begin(), kDayNames.end());
+  for (const std::string_view name : days) {
+    if (const auto day = find_name<Duration>(kDayNames, name)) {
+      intervals.push_back({*day * kDay + begin, *day * kDay + end});
+    } else {
+      reader.add_error("days", "must list mon, tue, wed, thu, fri, sat or sun");
     }
-    if (names != nullptr) {
-      const std::string name(reader.read_string("name").value_or(""));
-      if (name == "next" || name == "current")
-        reader.add_error("name", R"(must not be "next" or "current")");
-      names->resize(intervals.size(), name);
-    }
-    reader.reject_unread_fields();
   }
   return intervals;
+}
+
+void read_shifts(FieldReader& parent, Calendar& calendar) {
+  parent.require_field("shifts");
+  for (const JsonElement element : parent.read_array("shifts")) {
+    FieldReader reader = parent.read_nested("shifts", element);
+    std::ranges::copy(read_weekly_intervals(reader),
+                      std::back_inserter(calendar.shifts));
+    const std::string name(reader.read_string("name").value_or(""));
+    if (name == "next" || name == "current")
+      reader.add_error("name", R"(must not be "next" or "current")");
+    calendar.shift_names.resize(calendar.shifts.size(), name);
+    reader.reject_unread_fields();
+  }
+}
+
+// For each day of the week, the minutes of the shifts that begin on it, counted
+// from its midnight.
+using ShiftMinutes = std::array<std::bitset<3 * kDay / kMinute>, 7>;
+
+// Counts from the midnight before `interval`.
+ShiftMinutes::value_type convert_to_minutes(const Interval& interval) {
+  const auto minutes = ShiftMinutes::value_type().set();
+  return ~(minutes << (interval.end - interval.begin) / kMinute)
+         << interval.begin % kDay / kMinute;
+}
+
+// The days of a break are those on which its shifts begin, so one after
+// midnight moves to the next day. If a day has no such shift, they are the days
+// of the break itself. Returns false if it is then in no shift either.
+bool align_break(const ShiftMinutes& shifts, std::vector<Interval>& breaks) {
+  const auto is_in_own_shift = [&](const Interval& interval) {
+    return (shifts[interval.begin / kDay] & convert_to_minutes(interval)).any();
+  };
+  const auto is_after_midnight = [&](const Interval& interval) {
+    return (shifts[interval.begin / kDay % 7] >> kDay / kMinute &
+            convert_to_minutes(interval))
+        .any();
+  };
+  const auto is_in_any_shift = [&](const Interval& interval) {
+    return is_in_own_shift(interval) ||
+           is_after_midnight(
+               {interval.begin + 6 * kDay, interval.end + 6 * kDay});
+  };
+  if (breaks.size() == kDayNames.size())
+    return std::ranges::any_of(breaks, is_in_any_shift);
+  if (!std::ranges::all_of(breaks, [&](const Interval& interval) {
+        return is_in_own_shift(interval) || is_after_midnight(interval);
+      })) {
+    return std::ranges::all_of(breaks, is_in_any_shift);
+  }
+  for (Interval& interval : breaks) {
+    if (is_in_own_shift(interval)) continue;
+    const Time begin = (interval.begin + kDay) % kWeek;
+    interval = {begin, begin + interval.end - interval.begin};
+  }
+  return true;
+}
+
+// With `is_literal`, each break is on its listed days, whatever the shifts.
+void read_breaks(FieldReader& parent, bool is_literal, Calendar& calendar) {
+  ShiftMinutes shifts;
+  for (const Interval& shift : calendar.shifts)
+    shifts[shift.begin / kDay] |= convert_to_minutes(shift);
+  for (const JsonElement element : parent.read_array("breaks")) {
+    FieldReader reader = parent.read_nested("breaks", element);
+    std::vector<Interval> breaks = read_weekly_intervals(reader);
+    if (!is_literal && !breaks.empty()) {
+      if (breaks[0].end - breaks[0].begin == kDay) {
+        reader.add_error("end", "makes the break last 24 h");
+      } else if (!align_break(shifts, breaks)) {
+        reader.add_error(reader.has_field("days") ? "days" : "start",
+                         "puts the break outside all shifts of the calendar");
+      }
+    }
+    std::ranges::copy(breaks, std::back_inserter(calendar.breaks));
+    reader.reject_unread_fields();
+  }
 }
 
 // Each entry is [Unix time in seconds, offset in seconds].
@@ -80,11 +147,12 @@ Calendar read_calendar(FieldReader& reader, PlantDraft& draft) {
   reader.require_field("time_zone");
   const auto time_zone = reader.read_string("time_zone");
   std::vector<UtcOffset> pinned = read_utc_offsets(reader);
-  const bool has_offsets = !pinned.empty();
-  if (has_offsets) calendar.utc_offsets = std::move(pinned);
-  if (time_zone &&
-      (!has_offsets || (draft.origin == FileOrigin::kNew &&
-                        !matches_time_zone(calendar, *time_zone)))) {
+  const auto offsets_zone = reader.read_string("utc_offsets_zone");
+  // A calendar that was stored without that field keeps its meaning.
+  const bool is_literal = draft.origin == FileOrigin::kStored && !offsets_zone;
+  if (!pinned.empty() && (is_literal || offsets_zone == time_zone)) {
+    calendar.utc_offsets = std::move(pinned);
+  } else if (time_zone) {
     draft.has_loaded_time_zone = true;
     auto offsets = load_utc_offsets(std::string(*time_zone));
     if (offsets.ok()) {
@@ -93,10 +161,8 @@ Calendar read_calendar(FieldReader& reader, PlantDraft& draft) {
       reader.add_error("time_zone", std::string(offsets.status().message()));
     }
   }
-  reader.require_field("shifts");
-  calendar.shifts =
-      read_weekly_intervals(reader, "shifts", &calendar.shift_names);
-  calendar.breaks = read_weekly_intervals(reader, "breaks");
+  read_shifts(reader, calendar);
+  read_breaks(reader, is_literal, calendar);
   for (const std::string_view date : reader.read_strings("holidays")) {
     if (const auto begin = parse_local_time("%Y-%m-%d", date)) {
       calendar.holidays.push_back({*begin, *begin + kDay});

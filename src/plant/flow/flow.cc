@@ -149,16 +149,29 @@ bool is_admitting(AnyStep auto& step) {
                nullptr);
 }
 
-// Returns the variant and color of the part that a buffer without slots admits
-// next, if its request has told them.
-std::optional<Part> find_requested_part(Step& step) {
-  const std::optional<std::size_t> input = find_next_request(step);
+// Returns the variant and color in the last request of `input` to a buffer
+// without slots.
+std::optional<Part> find_requested_part(Step& step, std::size_t input) {
   const auto* const record =
-      input ? step.get_view().find_record<RequestedPartRecord>(*input)
-            : nullptr;
+      step.get_view().find_record<RequestedPartRecord>(input);
   if (record == nullptr) return std::nullopt;
   return Part{.variant = static_cast<std::uint8_t>(record->variant),
               .color = static_cast<std::uint8_t>(record->color)};
+}
+
+// The same for the part that it admits next.
+std::optional<Part> find_requested_part(Step& step) {
+  const std::optional<std::size_t> input = find_next_request(step);
+  return input ? find_requested_part(step, *input) : std::nullopt;
+}
+
+// The buffer has reserved a slot only on the route of the requested part.
+[[gnu::noinline]] void send_part_credit(Step& step, std::size_t input) {
+  const std::optional<Part> part = find_requested_part(step, input);
+  if (!part) return send_credits(step, input, 1);
+  ++step.get_input(input).granted_count;
+  step.send_over_link(step.get_input_links()[input],
+                      {.kind = MessageKind::kPartCredit, .part = *part});
 }
 
 // A reader grants no credit ahead of its sighting.
@@ -259,7 +272,12 @@ void grant_credits(AnyStep auto& step) {
     if (!input) break;
     step.get_input(*input).request_order = 0;
     ++core.granted_count;
-    send_credits(step, *input, 1);
+    if (step.kHasSpecialRules && step.get_capacity() == 0 &&
+        step.get_object().may_route_requests()) {
+      send_part_credit(step, *input);
+    } else {
+      send_credits(step, *input, 1);
+    }
   }
 }
 
@@ -312,7 +330,8 @@ void queue_request(AnyStep auto& step, const Message& message) {
     last_order = std::max<std::uint32_t>(last_order,
                                          step.get_input(input).request_order);
   }
-  step.get_input(message.link).request_order = last_order + 1;
+  if (step.get_input(message.link).request_order == 0)
+    step.get_input(message.link).request_order = last_order + 1;
   if (step.kHasSpecialRules && step.get_capacity() == 0) {
     step.template upsert_record<RequestedPartRecord>(message.link) = {
         message.part.variant, message.part.color};
@@ -350,6 +369,18 @@ bool forms_batches(const AnyStep auto& step) {
 
 std::uint32_t select_leaving_part(const AnyStep auto& step) {
   return forms_batches(step) ? select_batch_part(step) : 0;
+}
+
+// Withdraws the requests that named the part that has left, so that the next
+// part names itself.
+[[gnu::cold, gnu::noinline]] void reset_part_requests(Step& step) {
+  for (std::size_t output = 0; output < step.get_core().output_count;
+       ++output) {
+    if (step.get_plant()
+            .objects[step.get_output_links()[output].peer]
+            .may_route_requests())
+      step.get_output(output).request = Request::kNone;
+  }
 }
 
 // If this is inlined, every hand-off unpacks and repacks the bit-fields.
@@ -443,6 +474,17 @@ void receive_credits(AnyStep auto& step, std::size_t output,
   step.get_output(output).request = Request::kNone;
 }
 
+void receive_part_credit(Step& step, const Message& message) {
+  receive_credits(step, message.link, 1);
+  const std::optional<Part> part =
+      step.get_core().part_count > 0
+          ? step.get_slot(select_leaving_part(step)).part
+          : find_requested_part(step);
+  if (part && (part->variant != message.part.variant ||
+               part->color != message.part.color))
+    release_credits(step, message.link, false);
+}
+
 bool release_part(AnyStep auto& step) {
   if (step.is_tracked() && is_awaiting_verdict(step)) [[unlikely]] {
     return false;
@@ -455,6 +497,9 @@ bool release_part(AnyStep auto& step) {
   const Duration delay = step.get_output_links()[*output].delay;
   if (send_part(step, position, *output, delay) % kMaxBurstSize == 0) {
     interrupt_burst(step);
+  }
+  if (!step.kIsLinear && step.get_object().may_abandon_requests) [[unlikely]] {
+    reset_part_requests(step);
   }
   return true;
 }

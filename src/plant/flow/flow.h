@@ -49,4 +49,7 @@ void force_hand_off(Step& step, std::size_t output, Duration delay);
 // parts and credits, and sets the activity and the timer. Ends every event.
 void advance_object(AnyStep auto& step);
 
+// Handles kPartCredit. Returns the credit if another part would use it.
+void receive_part_credit(Step& step, const Message& message);
+
 }  // namespace twinwarp::plant

@@ -46,7 +46,7 @@ constexpr std::string_view kFileHeader = R"({
 "variants":{"sedan":50,"wagon":20,"suv":30},
 "colors":{"white":30,"black":22,"gray":18,"silver":12,"blue":10,"red":8},
 "calendars":[
-{"name":"three-shifts","time_zone":"UTC","utc_offsets":[[0,0]],"shifts":[{"start":"06:00","end":"06:00"}],"breaks":[{"start":"02:00","end":"02:30"},{"start":"10:00","end":"10:30"},{"start":"18:00","end":"18:30"}]}
+{"name":"three-shifts","time_zone":"UTC","utc_offsets_zone":"UTC","utc_offsets":[[0,0]],"shifts":[{"start":"06:00","end":"06:00"}],"breaks":[{"start":"02:00","end":"02:30"},{"start":"10:00","end":"10:30"},{"start":"18:00","end":"18:30"}]}
 ],
 )";
 

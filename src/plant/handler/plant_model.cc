@@ -50,6 +50,17 @@ void handle_timer(AnyStep auto& step) {
   if (step.has_condition(kStopped)) update_conditions(step);
 }
 
+// A job that ends with the shift belongs to it, whichever timer is first.
+[[gnu::noinline]] void handle_shift_timer(Step& step) {
+  const Core& core = step.get_core();
+  if (core.is_running() && core.part_count > 0 &&
+      step.get_slot(0).stage == Stage::kInProgress &&
+      step.get_slot(0).ready_clock <= core.work_clock) {
+    advance_object(step);
+  }
+  update_shift(step);
+}
+
 void dispatch_message(Step& step, const Event& event, const Message& message) {
   if (step.get_plant().has_spares && intercept_message(step, event, message))
       [[unlikely]] {
@@ -59,7 +70,7 @@ void dispatch_message(Step& step, const Event& event, const Message& message) {
     case MessageKind::kTimer:
       return handle_timer(step);
     case MessageKind::kShiftTimer:
-      return update_shift(step);
+      return handle_shift_timer(step);
     case MessageKind::kDebounceTimer:
       return handle_debounce_timer(step, message.number);
     case MessageKind::kSensorsClear:
@@ -130,6 +141,8 @@ void dispatch_message(Step& step, const Event& event, const Message& message) {
       return set_transfer_time(
           step, event.sender,
           event.payload.decode<TransferTimeMessage>().travel_time);
+    case MessageKind::kPartCredit:
+      return receive_part_credit(step, message);
     case MessageKind::kExitCapacity:
       return set_exit_capacity(step, message.number);
     case MessageKind::kRequestMode:

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <random>
+#include <set>
 
 #include "plant/testing/test_plant.h"
 
@@ -78,8 +79,8 @@ TEST(LoopKpisTest, AreasCountABodyOnceInNestedRepairLoops) {
   }
 }
 
-TEST(LoopKpisTest, AreasCountABodyOnceAtTheMaximumLoopDepth) {
-  constexpr int kDepth = 63;
+TEST(LoopKpisTest, AreasCountABodyOnceInDeeplyNestedLoops) {
+  constexpr int kDepth = 64;
   std::string objects =
       R"({"name":"in","type":"source","interval":"1h","next":"s0","area":"a0"})";
   for (int index = 0; index < 2 * kDepth; ++index) {
@@ -95,6 +96,82 @@ TEST(LoopKpisTest, AreasCountABodyOnceAtTheMaximumLoopDepth) {
   TestPlant plant(format_plant_file(objects));
   for (const Kpis& kpis : plant.measure_until(50 * kHour + 59 * kMinute).areas)
     ASSERT_EQ(kpis.job_count, 50);
+}
+
+TEST(LoopKpisTest, AreasCountABodyOnceInALoopThroughASplit) {
+  TestPlant plant(format_plant_file(R"(
+      {"name":"in","type":"source","interval":"1h","next":"weld"},
+      {"name":"weld","type":"station","cycle_time":"1s","next":"check","area":"body"},
+      {"name":"check","type":"station","cycle_time":"1s","next":["out","weld"],
+       "routing":"percentage","shares":{"out":7,"weld":3}},
+      {"name":"out","type":"sink"})"));
+  for (const Kpis& area : plant.measure_until(100 * kHour + 30 * kMinute).areas)
+    EXPECT_EQ(area.job_count, 100);
+}
+
+TEST(LoopKpisTest, AreaCountsBodiesThatShipFromItsRepair) {
+  TestPlant plant(format_plant_file(R"(
+      {"name":"in","type":"source","interval":"1h","next":"check"},
+      {"name":"check","type":"inspection","cycle_time":"1s","next":"out",
+       "rework":"repair","rework_rate":0.4,"area":"paint"},
+      {"name":"repair","type":"station","cycle_time":"1s","next":["check","out"],
+       "routing":"percentage","shares":{"check":6,"out":4},"area":"repair"},
+      {"name":"out","type":"sink"})"));
+  const AreaIndex paint = plant.get_definition().find_area("paint").value();
+  EXPECT_EQ(
+      plant.measure_until(100 * kHour + 30 * kMinute).areas[paint].job_count,
+      100);
+}
+
+// Stations in random areas have a link to the next one and to a random one.
+TEST(LoopKpisTest, JobCountIsTheNumberOfDistinctBodiesInRandomPlants) {
+  constexpr int kStationCount = 10;
+  for (int seed = 0; seed < 100; ++seed) {
+    std::mt19937 random(seed);
+    std::string objects = R"(
+        {"name":"in","type":"source","interval":"100h","next":"rack"},
+        {"name":"rack","type":"buffer","capacity":1,"initial_parts":1,"next":"s0"},
+        {"name":"s10","type":"sink"})";
+    for (int index = 0; index < kStationCount; ++index) {
+      objects += fmt::format(
+          R"(,{{"name":"s{0}","type":"station","cycle_time":"1s","area":"a{3}",
+               "next":["s{1}","s{2}"],"routing":"percentage","shares":{{"s{1}":2,"s{2}":1}}}})",
+          index, index + 1, (index + 2 + random() % 8) % kStationCount,
+          (seed + index * index) % (3 + seed % 8));
+    }
+    TestPlant plant(format_plant_file(objects), Mode::kLive, seed);
+    const PlantDefinition& definition = plant.get_definition();
+    std::set<AreaIndex> visited = {definition.find_area("plant").value()};
+    for (Duration time = kSecond / 2; plant.get_totals().shipped == 0;
+         time += kSecond) {
+      for (const PartLocation& part :
+           list_parts(definition, plant.run_until(time).take_snapshot()))
+        visited.insert(definition.objects[part.object].area);
+    }
+    for (const auto& [area, counters] : plant.get_kpi_totals().areas)
+      ASSERT_EQ(counters.job_count, visited.count(area)) << "seed=" << seed;
+  }
+}
+
+TEST(LoopKpisTest, StopOfAnotherBranchHidesNoDeadlock) {
+  for (const char* routing :
+       {R"("round_robin")", R"("percentage","shares":{"left":9,"right":1})"}) {
+    TestPlant plant(format_plant_file(fmt::format(R"(
+        {{"name":"in","type":"source","interval":"1s","next":"split"}},
+        {{"name":"split","type":"station","cycle_time":"300ms","next":["left","right"],"routing":{}}},
+        {{"name":"left","type":"station","cycle_time":"2s","next":"check"}},
+        {{"name":"right","type":"buffer","capacity":20,"next":"check"}},
+        {{"name":"check","type":"inspection","cycle_time":"2s","rework_rate":0.6,
+          "rework":"repair","next":"out"}},
+        {{"name":"repair","type":"station","cycle_time":"2s","next":"split"}},
+        {{"name":"out","type":"sink"}})",
+                                                  routing)));
+    const auto expected = plant.run_until(10 * kMinute).list_deadlocks();
+    ASSERT_EQ(expected.size(), 1) << routing;
+    plant.add_changes(R"({"object":"right","stop_for":"10m"})");
+    EXPECT_EQ(plant.run_until(15 * kMinute).list_deadlocks(), expected)
+        << routing;
+  }
 }
 
 }  // namespace

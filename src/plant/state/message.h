@@ -99,6 +99,8 @@ enum class MessageKind : std::uint8_t {
   kTransit,
   // See TransferTimeMessage.
   kTransferTime,
+  // Like kCredit, for one part with the variant and color of `part`.
+  kPartCredit,
 
   // See plant/orders/orders.cc.
   kOrder = 63,

@@ -286,8 +286,8 @@ struct ExpectedArrivalRecord {
   std::uint64_t part_count = 0;
 };
 
-// On a paused object with Routing::kPercentage: the output of its first part.
-// Deadlock detection has no seed to sample it with.
+// On a paused or blocked object with Routing::kPercentage: the output of its
+// first part. Deadlock detection has no seed to sample it with.
 struct SelectedOutputRecord {
   static constexpr RecordKind kKind = RecordKind::kSelectedOutput;
 

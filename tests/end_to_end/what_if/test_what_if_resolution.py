@@ -89,6 +89,7 @@ def test_shift_follows_edits_live_changes_and_own_changes(start_cluster):
 def test_time_in_a_skipped_hour_selects_the_next_day(start_cluster):
     midnight = int(time.time()) // DAY_SECONDS * DAY_SECONDS - DAY_SECONDS
     calendar = create_calendar("day", 8)
+    calendar["utc_offsets_zone"] = calendar["time_zone"]
     calendar["utc_offsets"] = [[0, 3600], [midnight + 3600, 7200]]
     plant = {**create_line(), "calendars": [calendar]}
     api = ApiClient(start_cluster("--initial-downtime=50h", plant=plant, node_count=1))

@@ -7,7 +7,7 @@
 namespace twinwarp::plant {
 namespace {
 
-TEST(LoopDepthTest, AreasCountABodyOnceAfterAnEditOfTheOuterLoop) {
+TEST(ExitMarkMigrationTest, AreasCountABodyOnceAfterAnEditOfTheOuterLoop) {
   for (const char* const repair_type : {"conveyor", "transfer"}) {
     for (const int edit_count : {1, 2}) {
       EditedPlant line(format_plant_file(fmt::format(

@@ -1,0 +1,54 @@
+#include <gtest/gtest.h>
+
+#include "plant/testing/test_plant.h"
+
+namespace twinwarp::plant {
+namespace {
+
+// "short" works 16 h a day with cycle_time=60s, and "long" 24 h.
+std::string format_two_calendar_plant(bool is_short_first, int capacity,
+                                      int long_seconds) {
+  const auto [first, second] =
+      is_short_first ? std::pair("short", "long") : std::pair("long", "short");
+  return format_plant_file(
+      fmt::format(R"(
+          {{"name":"short","type":"station","cycle_time":"60s","calendar":"days","next":"{}"}},
+          {{"name":"long","type":"station","cycle_time":"{}s","next":"{}"}},
+          {{"name":"in","type":"source","next":"{}"}},
+          {{"name":"store","type":"buffer","capacity":{},"next":"{}"}},
+          {{"name":"out","type":"sink"}})",
+                  is_short_first ? "store" : "out", long_seconds,
+                  is_short_first ? "out" : "store", first, capacity, second),
+      "", R"("calendars":[{"name":"days","time_zone":"UTC",
+                           "shifts":[{"start":"06:00","end":"22:00"}]}],)");
+}
+
+TEST(StationLoadTest, BottleneckIsTheStationWhoseSpeedUpGainsMost) {
+  for (const bool is_short_first : {true, false}) {
+    for (const int capacity : {1, 20, 300, 1000}) {
+      for (const int long_seconds : {50, 68, 100}) {
+        const std::string text =
+            format_two_calendar_plant(is_short_first, capacity, long_seconds);
+        const auto measure_steady_state = [](TestPlant& plant) {
+          return plant.run_until(20 * kDay).measure_until(23 * kDay).plant;
+        };
+        const auto count_jobs_with_faster = [&](std::string_view name) {
+          TestPlant plant(text);
+          plant.add_changes(fmt::format(
+              R"({{"object":"{}","set":{{"cycle_time":"*0.95"}}}})", name));
+          return measure_steady_state(plant).job_count;
+        };
+        TestPlant plant(text);
+        EXPECT_EQ(
+            measure_steady_state(plant).bottleneck,
+            count_jobs_with_faster("short") > count_jobs_with_faster("long")
+                ? 0
+                : 1)
+            << text;
+      }
+    }
+  }
+}
+
+}  // namespace
+}  // namespace twinwarp::plant
