@@ -40,9 +40,7 @@ plant::KpiReport Reader::derive_kpi_report(const plant::KpiTotals& from,
                                            const plant::KpiTotals& to) const {
   plant::KpiReport report = PlantVersion::derive_kpi_report(from, to);
   plant::assign_bottlenecks(
-      from, to,
-      [](const plant::ActiveTime& increase) { return increase.milliseconds; },
-      report);
+      from, to, [](std::vector<plant::ActiveTime>&) {}, report);
   return report;
 }
 

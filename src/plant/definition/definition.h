@@ -547,6 +547,14 @@ struct CalendarCoupling {
   Duration buffered_time = 0;
 };
 
+// A station in one of the parallel lanes between a `first_free` split and their
+// common merge.
+struct LaneStation {
+  ObjectIndex station = 0;
+  ObjectIndex split = 0;
+  std::uint16_t output = 0;
+};
+
 // A validated and partitioned plant. Immutable once parse_plant returns it.
 struct PlantDefinition {
   std::optional<ObjectIndex> find_object(std::string_view name) const;
@@ -605,8 +613,9 @@ struct PlantDefinition {
   bool has_body_id_sensors = false;
   // Whether an area has an `exit_mask`.
   bool has_exit_marks = false;
-  // Sorted by station.
+  // These two are sorted by station.
   std::vector<CalendarCoupling> calendar_couplings;
+  std::vector<LaneStation> lane_stations;
   // By how much the clocks of two sensors may differ.
   Duration clock_tolerance = 2 * kSecond;
 

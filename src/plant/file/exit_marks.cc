@@ -134,10 +134,17 @@ void assign_exit_marks(PlantDefinition& plant) {
     plant.area_profiles[area].loop = loops[area];
     ++loop_sizes[loops[area]];
   }
-  assign_bit_fields(
-      assign_dominators(graph, find_reentered_areas(plant, loop_sizes),
-                        plant.area_profiles),
-      plant);
+  std::vector<AreaIndex> areas = assign_dominators(
+      graph, find_reentered_areas(plant, loop_sizes), plant.area_profiles);
+  // The main flow gets its own bit fields, before the repair areas.
+  std::vector<bool> has_main_flow(plant.areas.size());
+  for (const ObjectIndex index : collect_main_flow(plant.objects)) {
+    if (plant.objects[index].can_hold_parts())
+      has_main_flow[plant.objects[index].area] = true;
+  }
+  std::ranges::stable_partition(
+      areas, [&](AreaIndex area) -> bool { return has_main_flow[area]; });
+  assign_bit_fields(areas, plant);
 }
 
 }  // namespace twinwarp::plant

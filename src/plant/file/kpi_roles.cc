@@ -85,6 +85,35 @@ void mark_reinspections(ObjectDefinitions& objects) {
   }
 }
 
+void append_lane_stations(PlantDefinition& plant, ObjectIndex split) {
+  const ObjectDefinitions& objects = plant.objects;
+  std::vector<LaneStation> stations;
+  ObjectIndexSet ends;
+  for (std::size_t output = 0; output < objects[split].count_regular_outputs();
+       ++output) {
+    ObjectIndex index = objects[split].outputs[output].peer;
+    for (; objects[index].count_regular_outputs() == 1 &&
+           find_only_input(objects[index]) != nullptr;
+         index = objects[index].outputs[0].peer) {
+      if (is_station(objects[index].type))
+        stations.push_back({index, split, static_cast<std::uint16_t>(output)});
+      if (!is_body_link(objects[index], objects[index].outputs[0])) return;
+    }
+    ends.insert(objects[index].outputs.empty() ? kNoObject : index);
+  }
+  if (ends.size() == 1)
+    std::ranges::copy(stations, std::back_inserter(plant.lane_stations));
+}
+
+void find_lane_stations(PlantDefinition& plant) {
+  for (ObjectIndex index = 0; index < plant.objects.size(); ++index) {
+    if (plant.objects[index].routing == Routing::kFirstFree &&
+        plant.objects[index].count_regular_outputs() > 1)
+      append_lane_stations(plant, index);
+  }
+  std::ranges::sort(plant.lane_stations, {}, &LaneStation::station);
+}
+
 }  // namespace
 
 void assign_kpi_roles(PlantDefinition& plant) {
@@ -92,6 +121,7 @@ void assign_kpi_roles(PlantDefinition& plant) {
   mark_reinspections(plant.objects);
   assign_exit_marks(plant);
   find_calendar_couplings(plant);
+  find_lane_stations(plant);
 }
 
 }  // namespace twinwarp::plant

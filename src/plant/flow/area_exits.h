@@ -10,8 +10,8 @@ namespace twinwarp::plant {
 // Called when a part with `marks` ships, or leaves the object's area.
 void count_repeated_exit(Step& step, ExitMarks marks);
 
-// Calls count_repeated_exit, and returns the marks with which the part arrives
-// at `receiver`.
-ExitMarks record_area_exit(Step& step, ExitMarks marks, ObjectIndex receiver);
+// Calls count_repeated_exit for the part at `position`, and gives it the marks
+// with which it arrives at `receiver`.
+void record_area_exit(Step& step, std::uint32_t position, ObjectIndex receiver);
 
 }  // namespace twinwarp::plant

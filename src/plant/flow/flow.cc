@@ -393,15 +393,12 @@ std::uint32_t select_leaving_part(const AnyStep auto& step) {
 std::uint64_t send_part(AnyStep auto& step, std::uint32_t position,
                         std::size_t output, Duration delay) {
   const Link& link = step.get_output_links()[output];
+  if (link.crosses_areas && step.get_plant().has_exit_marks) [[unlikely]] {
+    record_area_exit(step, position, link.peer);
+  }
   Slot slot = end_stay(step, position);
   if (forms_batches(step)) count_batch_part(step, slot.part);
-  if (link.crosses_areas) {
-    slot.part = clear_area_flags(slot.part);
-    if (step.get_plant().has_exit_marks) [[unlikely]] {
-      slot.set_exit_marks(
-          record_area_exit(step, slot.get_exit_marks(), link.peer));
-    }
-  }
+  if (link.crosses_areas) slot.part = clear_area_flags(slot.part);
   Message message = create_part_message(step, MessageKind::kPart, slot);
   message.link = link.peer_link;
   step.send_message(link.peer, delay, message);

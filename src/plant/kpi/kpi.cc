@@ -1,9 +1,9 @@
 #include "plant/kpi/kpi.h"
 
 #include <algorithm>
-#include <functional>
 #include <nlohmann/json.hpp>
 #include <numeric>
+#include <span>
 
 #include "absl/container/flat_hash_map.h"
 #include "base/cooperative_yield.h"
@@ -18,6 +18,8 @@ namespace twinwarp::plant {
 namespace {
 
 constexpr auto kWorking = static_cast<std::size_t>(Activity::kWorking);
+constexpr auto kStarved = static_cast<std::size_t>(Activity::kStarved);
+constexpr auto kBlocked = static_cast<std::size_t>(Activity::kBlocked);
 constexpr auto kDown = static_cast<std::size_t>(Activity::kDown);
 constexpr auto kSetup = static_cast<std::size_t>(Activity::kSetup);
 constexpr auto kOffShiftIndex = static_cast<std::size_t>(Activity::kOffShift);
@@ -108,7 +110,7 @@ std::optional<ActiveTime> add_object_share(const PlantDefinition& definition,
     const auto& times = own.activity_milliseconds;
     return ActiveTime{index, object.area,
                       times[kWorking] + times[kDown] + times[kSetup],
-                      times[kOffShiftIndex]};
+                      times[kOffShiftIndex], times[kStarved] + times[kBlocked]};
   }
   if (!definition.area_profiles[object.area].has_station) {
     add_activity(object, view, time, share.area);
@@ -126,6 +128,26 @@ void add_event_share(const PlantDefinition& definition, const Event& event,
                  {.counters = {.part_milliseconds = milliseconds}},
                  get_share(object.area));
   }
+}
+
+// An edit can move a station to another area. Without `is_by_area`, all of its
+// times are summed in area 0.
+std::vector<ActiveTime> subtract_active_times(const KpiTotals& from,
+                                              const KpiTotals& to,
+                                              bool is_by_area) {
+  std::vector<ActiveTime> increases;
+  absl::flat_hash_map<std::pair<ObjectIndex, AreaIndex>, std::size_t> indexes(
+      to.stations.size());
+  for (const auto& [totals, sign] : {std::pair(&to, 1), std::pair(&from, -1)}) {
+    for (const ActiveTime& times : totals->stations) {
+      const AreaIndex area = is_by_area ? times.area : 0;
+      const auto [entry, is_new] =
+          indexes.try_emplace({times.object, area}, increases.size());
+      if (is_new) increases.push_back({times.object, area});
+      increases[entry->second].add_times(times, sign);
+    }
+  }
+  return increases;
 }
 
 struct EncodedHeader {
@@ -335,41 +357,37 @@ KpiReport derive_kpi_report(const PlantDefinition& definition,
         interval);
   }
   StationLoadMeter meter(definition, {from.time, to.time});
-  assign_bottlenecks(from, to,
-                     std::bind_front(&StationLoadMeter::compute_load, &meter),
-                     report);
+  const auto convert_to_loads = [&](std::vector<ActiveTime>& increases) {
+    for (ActiveTime& increase : increases)
+      increase.milliseconds = meter.compute_load(increase);
+    pool_lane_loads(definition, increases);
+  };
+  assign_bottlenecks(from, to, convert_to_loads, report);
   return report;
 }
 
 void assign_bottlenecks(
     const KpiTotals& from, const KpiTotals& to,
-    absl::FunctionRef<std::int64_t(const ActiveTime&)> compute_load,
+    absl::FunctionRef<void(std::vector<ActiveTime>&)> adjust_increases,
     KpiReport& report) {
   if (from.stations.size() != to.stations.size()) return;
-  // An edit can move a station to another area. The plant is the last scope.
-  const AreaIndex plant_scope = report.areas.size();
-  absl::flat_hash_map<std::pair<ObjectIndex, AreaIndex>, ActiveTime> increases(
-      2 * to.stations.size());
-  for (const auto& [totals, sign] : {std::pair(&to, 1), std::pair(&from, -1)}) {
-    for (const ActiveTime& entry : totals->stations) {
-      for (const AreaIndex scope : {entry.area, plant_scope}) {
-        increases.try_emplace({entry.object, scope}, ActiveTime{entry.object})
-            .first->second.add_times(entry, sign);
+  for (const bool is_by_area : {false, true}) {
+    std::vector<ActiveTime> increases =
+        subtract_active_times(from, to, is_by_area);
+    adjust_increases(increases);
+    const std::span<Kpis> scopes =
+        is_by_area ? std::span(report.areas) : std::span(&report.plant, 1);
+    for (Kpis& kpis : scopes) kpis.bottleneck.reset();
+    std::vector<std::int64_t> max_loads(scopes.size());
+    for (const ActiveTime& entry : increases) {
+      std::int64_t& max_load = max_loads.at(entry.area);
+      std::optional<ObjectIndex>& bottleneck = scopes[entry.area].bottleneck;
+      // The lowest index wins a tie.
+      if (entry.milliseconds > max_load ||
+          (entry.milliseconds == max_load && entry.object < bottleneck)) {
+        max_load = entry.milliseconds;
+        bottleneck = entry.object;
       }
-    }
-  }
-  report.plant.bottleneck.reset();
-  for (Kpis& kpis : report.areas) kpis.bottleneck.reset();
-  std::vector<std::int64_t> max_loads(plant_scope + 1);
-  for (const auto& [key, increase] : increases) {
-    const auto [object, scope] = key;
-    Kpis& kpis = scope == plant_scope ? report.plant : report.areas.at(scope);
-    const std::int64_t load = compute_load(increase);
-    // The lowest index wins a tie.
-    if (load > max_loads[scope] ||
-        (load == max_loads[scope] && object < kpis.bottleneck)) {
-      max_loads[scope] = load;
-      kpis.bottleneck = object;
     }
   }
 }

@@ -48,6 +48,7 @@ struct ActiveTime {
   void add_times(const ActiveTime& other, int sign) {
     milliseconds += sign * other.milliseconds;
     off_shift_milliseconds += sign * other.off_shift_milliseconds;
+    idle_milliseconds += sign * other.idle_milliseconds;
   }
 
   ObjectIndex object = 0;
@@ -55,6 +56,8 @@ struct ActiveTime {
   // Working, down or in setup.
   std::int64_t milliseconds = 0;
   std::int64_t off_shift_milliseconds = 0;
+  // Starved or blocked.
+  std::int64_t idle_milliseconds = 0;
 };
 
 // What some objects of one area add to the counters of the plant and the area.
@@ -147,11 +150,11 @@ struct KpiReport {
 KpiReport derive_kpi_report(const PlantDefinition& definition,
                             const KpiTotals& from, const KpiTotals& to);
 
-// Replaces each bottleneck of `report` by the station for whose increase
-// `compute_load` is highest.
+// Replaces each bottleneck of `report` by the station with the most
+// milliseconds, after `adjust_increases` has been applied to those of a scope.
 void assign_bottlenecks(
     const KpiTotals& from, const KpiTotals& to,
-    absl::FunctionRef<std::int64_t(const ActiveTime&)> compute_load,
+    absl::FunctionRef<void(std::vector<ActiveTime>&)> adjust_increases,
     KpiReport& report);
 
 // Returns the fields of `kpis` by name, with null for absent ones, the shares

@@ -56,4 +56,53 @@ const StationLoadMeter::ShiftOverlap& StationLoadMeter::compute_overlap(
   return overlap;
 }
 
+const LaneStation* find_lane_station(const PlantDefinition& plant,
+                                     ObjectIndex station) {
+  const auto matches = std::ranges::equal_range(plant.lane_stations, station,
+                                                {}, &LaneStation::station);
+  return matches.empty() ? nullptr : &matches.front();
+}
+
+void pool_lane_loads(const PlantDefinition& plant,
+                     std::vector<ActiveTime>& loads) {
+  struct Lane {
+    double load = 0;
+    double cycle_time = 1;
+    // Whether a station was off shift or out of service throughout.
+    bool is_closed = false;
+    std::vector<ActiveTime*> stations;
+  };
+  std::map<ObjectIndex, std::map<std::uint16_t, Lane>> splits;
+  for (ActiveTime& entry : loads) {
+    const LaneStation* const station = find_lane_station(plant, entry.object);
+    if (station == nullptr) continue;
+    Lane& lane = splits[station->split][station->output];
+    lane.load = std::max(lane.load, static_cast<double>(entry.milliseconds));
+    lane.cycle_time =
+        std::max(lane.cycle_time,
+                 static_cast<double>(
+                     plant.objects[entry.object].parameters.process_time.mean));
+    lane.is_closed |= entry.milliseconds + entry.idle_milliseconds == 0;
+    lane.stations.push_back(&entry);
+  }
+  for (auto& [split, lanes] : splits) {
+    std::erase_if(lanes,
+                  [](const auto& entry) { return entry.second.is_closed; });
+    double throughput = 0;
+    double capacity = 0;
+    for (const auto& [output, lane] : lanes) {
+      throughput += lane.load / lane.cycle_time;
+      capacity += 1 / lane.cycle_time;
+    }
+    for (const auto& [output, lane] : lanes) {
+      if (lane.load <= throughput / capacity) continue;
+      for (ActiveTime* const entry : lane.stations) {
+        entry->milliseconds =
+            std::llround(static_cast<double>(entry->milliseconds) / lane.load *
+                         (throughput / capacity));
+      }
+    }
+  }
+}
+
 }  // namespace twinwarp::plant

@@ -35,4 +35,14 @@ class StationLoadMeter {
   std::map<std::pair<std::uint16_t, std::uint16_t>, ShiftOverlap> overlaps_;
 };
 
+// Returns null unless `station` is in PlantDefinition::lane_stations.
+const LaneStation* find_lane_station(const PlantDefinition& plant,
+                                     ObjectIndex station);
+
+// A `first_free` split keeps its first lane busy even if the others are idle.
+// Scales the stations of such a lane down to the load of all lanes together.
+// ActiveTime::milliseconds of `loads` are results of compute_load.
+void pool_lane_loads(const PlantDefinition& plant,
+                     std::vector<ActiveTime>& loads);
+
 }  // namespace twinwarp::plant

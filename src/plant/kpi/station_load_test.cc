@@ -50,5 +50,20 @@ TEST(StationLoadTest, BottleneckIsTheStationWhoseSpeedUpGainsMost) {
   }
 }
 
+TEST(StationLoadTest, FirstLaneIsTheBottleneckOnlyIfAllLanesAreBusy) {
+  TestPlant plant(format_plant_file(R"(
+      {"name":"weld","type":"station","cycle_time":"60s","next":"store"},
+      {"name":"booth","type":"station","cycle_time":"200s","next":"out"},
+      {"name":"in","type":"source","interval":"61s","next":"weld"},
+      {"name":"store","type":"buffer","capacity":5,"next":["queue","spare"]},
+      {"name":"queue","type":"buffer","capacity":2,"next":"booth"},
+      {"name":"spare","type":"station","cycle_time":"50s","next":"out"},
+      {"name":"out","type":"sink"})"));
+  EXPECT_EQ(plant.run_until(kHour).measure_until(8 * kHour).plant.bottleneck,
+            0);
+  plant.add_changes(R"({"object":"spare","remove":true})");
+  EXPECT_EQ(plant.run_until(9 * kHour).measure_until(kDay).plant.bottleneck, 1);
+}
+
 }  // namespace
 }  // namespace twinwarp::plant

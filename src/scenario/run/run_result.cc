@@ -51,9 +51,26 @@ void merge_outcome(const pb::RunOutcome& part, pb::RunOutcome& merged) {
 
 void merge_interval(const pb::RunResult::Interval& part,
                     pb::RunResult::Interval& merged) {
+  merged.mutable_lane_loads()->append(part.lane_loads());
   auto& longest = *merged.mutable_area_bottlenecks();
   for (const auto& entry : part.area_bottlenecks()) {
     update_longest_active(entry.second, longest[entry.first]);
+  }
+}
+
+// The lanes of one split may have run on different nodes.
+void complete_interval(const plant::PlantDefinition& definition,
+                       pb::RunResult::Interval& interval) {
+  if (interval.lane_loads().empty()) return;
+  auto loads = decode_array<plant::ActiveTime>(interval.lane_loads());
+  interval.clear_lane_loads();
+  plant::pool_lane_loads(definition, loads);
+  pb::Bottleneck candidate;
+  for (const plant::ActiveTime& load : loads) {
+    candidate.set_object(load.object);
+    candidate.set_milliseconds(load.milliseconds);
+    update_longest_active(candidate,
+                          (*interval.mutable_area_bottlenecks())[load.area]);
   }
 }
 
@@ -140,7 +157,12 @@ void KpiRecorder::record_bottlenecks(const std::vector<plant::ActiveTime>& from,
     candidate.set_object(to[index].object);
     plant::ActiveTime increase = to[index];
     increase.add_times(from[index], -1);
-    candidate.set_milliseconds(meter.compute_load(increase));
+    increase.milliseconds = meter.compute_load(increase);
+    if (plant::find_lane_station(*definition_, increase.object) != nullptr) {
+      append_record(*interval.mutable_lane_loads(), increase);
+      continue;
+    }
+    candidate.set_milliseconds(increase.milliseconds);
     update_longest_active(candidate, *longest);
   }
 }
@@ -181,6 +203,13 @@ pb::RunResult merge_run_results(std::vector<pb::RunResult> parts) {
 
 void complete_run_result(const plant::PlantDefinition& definition,
                          pb::RunResult& result) {
+  for (auto* const intervals :
+       {result.mutable_intervals(), result.mutable_cumulative_intervals()}) {
+    for (pb::RunResult::Interval& interval : *intervals)
+      complete_interval(definition, interval);
+  }
+  if (result.has_extension_interval())
+    complete_interval(definition, *result.mutable_extension_interval());
   const auto waits = decode_array<plant::Wait>(result.waits());
   result.clear_waits();
   if (waits.empty()) return;
