@@ -21,5 +21,3 @@ The previous object needs only 22 of its 32 bits, which gives 10, and the former
 - A repair area first shared the chain of the area before it. A body in repair at the upgrade has not yet counted in that
   area, and its exit from the repair marked both: 21 jobs for 40 bodies. The main flow now gets its own bit fields.
   A repair trip through a later area of the main flow can still lose that one job at the upgrade.
-- Updating the marks in the copy of the slot that is being sent cost 0.5% more instructions, even without loops.
-  They are now updated in the state, before the part leaves.
