@@ -11,7 +11,6 @@ A case that it reproduced has an "Expected failure" in its file and an entry in 
 | `feed` misses a correction whose response is lost | [feed-miscounts-resends](bugs/feed-miscounts-resends.md) |
 | A cancellation after a failover loses the dead node's last replications | [cancel_after_failover_drops_result](bugs/cancel_after_failover_drops_result.md) |
 | Repeated overloads can exceed `memory_budget`, since queries, repairs, backups and the log hold a whole compressed segment or tail | [overload_exceeds_memory](bugs/overload_exceeds_memory.md) |
-| A buffer of capacity 0 holds a part if the requested one went elsewhere | [zero_capacity_buffer_holds_part](bugs/zero_capacity_buffer_holds_part.md) |
 | The lag can grow with a very large plan at a high rate, or with unceasing changes of the settings | [order_table_deltas_stall_node](bugs/order_table_deltas_stall_node.md), [repeated_settings_stall_commit](bugs/repeated_settings_stall_commit.md) |
 
 The remaining cases of orders and sparse sensors belong to the README's entries on those topics,
