@@ -10,6 +10,7 @@
 #include "node/backup_copier.h"
 #include "node/backup_reader.h"
 #include "node/cluster_operations.h"
+#include "node/late_backup.h"
 #include "node/secrets.h"
 
 // journal/backup.md explains why a backup is not a copy of the nodes' disks.
@@ -275,6 +276,8 @@ absl::StatusOr<BackupArchive> back_up_history(
   status = copier.repair_files(*archive);
   status.Update(archive->write_manifest());
   status.Update(copy_series_claims(client, *archive));
+  status.Update(
+      back_up_late_readings(client_options, directory, retry_timeout));
   status.Update(report_backup_time(client, cluster.genesis, *archive));
   TWINWARP_RETURN_IF_ERROR(status);
   return archive;

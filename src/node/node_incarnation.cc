@@ -6,6 +6,7 @@
 
 #include <boost/asio/post.hpp>
 
+#include "api/query/late_routes.h"
 #include "api/scenario/scenario_routes.h"
 #include "node/allocator.h"
 #include "node/backup_routes.h"
@@ -124,6 +125,7 @@ void NodeIncarnation::attach_service(TwinService& service) {
       std::bind_front(run_in_background, std::ref(archive_pool_)));
   ApiContext& context = api_server_.attach_service(service);
   add_backup_routes(context);
+  add_late_routes(context, *late_archive_);
   add_scenario_routes(context, *scenarios_);
 }
 

@@ -20,6 +20,7 @@
 #include "ingest/disorder_watermark.h"
 #include "ingest/resend_planner.h"
 #include "ingest/timestamp_quota.h"
+#include "late_archive/late_archive.h"
 #include "plant/definition/sensors.h"
 
 namespace twinwarp {
@@ -31,6 +32,12 @@ constexpr Duration kSliceInterval = 2 * kMillisecond;
 constexpr std::size_t kBytesPerPendingReading = 512;
 // More refusals than this are described on a worker thread.
 constexpr std::size_t kMaxInlineRefusalCount = 128;
+
+// A change or an order that is refused has not happened.
+bool is_archivable(const Reading& reading, Admission admission) {
+  return admission == Admission::kTooLate &&
+         !plant::is_parameter_sensor(reading.sensor);
+}
 
 bool is_holding_request(const IngestRequest& request) {
   return request.is_holding || request.watermark || request.max_disorder;
@@ -58,16 +65,19 @@ HttpResponse create_ingest_response(const IngestOutcome& outcome) {
       outcome.accepted_count, outcome.duplicate_count,
       format_time(outcome.commit_point));
   // Growth by doubling would take three times the size.
-  constexpr std::size_t kBytesPerEntry = 72;
+  constexpr std::size_t kBytesPerEntry = 88;
   std::size_t size = body.size() + outcome.resends.size() * kBytesPerEntry;
   for (const Refusal& refusal : outcome.refusals)
     size += kBytesPerEntry + refusal.message.size();
   body.reserve(size);
   for (const Refusal& refusal : outcome.refusals) {
     if (&refusal != outcome.refusals.data()) body += ',';
-    body += fmt::format(R"({{"index":{},"code":"{}","message":{}}})",
+    body += fmt::format(R"({{"index":{},"code":"{}","message":{})",
                         refusal.index, get_refusal_name(refusal.code),
                         serialize_json(refusal.message));
+    if (refusal.is_archived.has_value())
+      body += fmt::format(R"(,"archived":{})", *refusal.is_archived);
+    body += '}';
   }
   for (const Resend& resend : outcome.resends) {
     body += &resend == outcome.resends.data() ? R"(],"resent":[)" : ",";
@@ -167,6 +177,9 @@ struct ReadingAdmission::Submission {
   bool is_single_batch = false;
   bool has_started = false;
   std::vector<SealedReading> sealed_readings;
+  // As in LateArchive::ArchiveCallback.
+  std::size_t archived_count = 0;
+  absl::Status archive_status;
 
   // Of the current phase.
   std::vector<SliceSequence> sequences;
@@ -407,6 +420,27 @@ void ReadingAdmission::submit_resends(
 
 void ReadingAdmission::finish_submission(
     const std::shared_ptr<Submission>& submission) {
+  const std::vector<Reading>& readings = submission->request.readings;
+  std::vector<Reading> late_readings;
+  for (std::size_t position = 0; position < readings.size(); ++position) {
+    if (is_archivable(readings[position],
+                      submission->result.admissions[position]))
+      late_readings.push_back(readings[position]);
+  }
+  const std::size_t late_count = late_readings.size();
+  late_archive_->archive_readings(
+      std::move(late_readings),
+      [this, submission, late_count](std::size_t count,
+                                     const absl::Status& status) {
+        submission->archived_count = count;
+        submission->archive_status = status;
+        unarchived_count_ += late_count - count;
+        send_outcome(submission);
+      });
+}
+
+void ReadingAdmission::send_outcome(
+    const std::shared_ptr<Submission>& submission) {
   const auto& admissions = submission->result.admissions;
   const std::size_t refusal_count =
       std::count_if(admissions.begin(), admissions.end(), is_refusal);
@@ -427,12 +461,19 @@ IngestOutcome ReadingAdmission::create_outcome(Submission& submission) const {
   IngestOutcome outcome{.refusals = std::move(submission.request.refusals),
                         .commit_point = submission.result.commit_point,
                         .resends = std::move(submission.result.resends),
+                        .archive_status = submission.archive_status,
                         .reservation = submission.reservation};
+  std::size_t late_count = 0;
   std::ranges::stable_sort(outcome.resends, {}, &Resend::index);
   const auto& admissions = submission.result.admissions;
   for (std::size_t position = 0; position < admissions.size(); ++position) {
     if (is_refusal(admissions[position])) {
       outcome.refusals.push_back(describe_refusal(submission, position));
+      if (is_archivable(submission.request.readings[position],
+                        admissions[position])) {
+        outcome.refusals.back().is_archived =
+            late_count++ < submission.archived_count;
+      }
     } else if (admissions[position] == Admission::kAccepted) {
       ++outcome.accepted_count;
     } else {
@@ -500,6 +541,10 @@ void ReadingAdmission::write_metrics(MetricWriter& writer) const {
   writer.add_counter("duplicate_readings_total",
                      "Repeated readings that this node acknowledged.",
                      duplicate_count_);
+  writer.add_counter(
+      "unarchived_readings_total",
+      "Refusals of late readings that this node could not archive.",
+      unarchived_count_);
   refusal_log_.write_metrics(writer);
 }
 

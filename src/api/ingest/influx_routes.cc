@@ -218,6 +218,13 @@ void submit_write(ApiContext& context, ParsedWrite parsed,
         if (!result.ok()) {
           return responder.send_response(create_write_error(result.status()));
         }
+        // An InfluxDB client repeats a request only after a server error.
+        if (!result->archive_status.ok()) {
+          return responder.send_response(
+              create_write_error(absl::UnavailableError(
+                  "some late readings are not archived: " +
+                  std::string(result->archive_status.message()))));
+        }
         if (result->refusals.empty()) {
           return responder.send_response(
               create_write_response(*result, ignored_count));
