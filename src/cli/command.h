@@ -40,6 +40,7 @@ void add_validate_command(CLI::App& app);
 void add_change_command(CLI::App& app);
 void add_orders_command(CLI::App& app);
 void add_plant_command(CLI::App& app);
+void add_restate_command(CLI::App& app);
 void add_status_command(CLI::App& app);
 void add_verify_command(CLI::App& app);
 void add_what_if_command(CLI::App& app);

@@ -42,9 +42,10 @@ void run_query(QueryOptions options) {
                           encode_url_component(value));
   }
   // An export sends nothing while it searches history without readings.
-  if (options.report == "readings") options.client.timeout = kHour;
+  const bool is_export = options.report.ends_with("readings");
+  if (is_export) options.client.timeout = kHour;
   HttpClient client(options.client);
-  if (options.report == "readings") {
+  if (is_export) {
     return throw_if_error(client.stream_body(target, [](std::string_view text) {
       return std::cout << text << std::flush
                  ? absl::OkStatus()
@@ -97,6 +98,7 @@ void add_query_command(CLI::App& app) {
   add_report("history", "The states of --object over time")->needs(object);
   add_report("kpis", "KPIs of a committed interval");
   add_report("readings", "Committed readings as JSON Lines");
+  add_report("late-readings", "Archived late readings as JSON Lines");
   add_report("diagnostics", "Deadlocks, discrepancies and failed objects");
   add_report("estimates", "Estimated parameters beside the modeled ones");
   add_report("forecast-record", "Earlier forecasts against the actual jobs");

@@ -29,6 +29,7 @@ int main(int argc, char** argv) {
     twinwarp::add_plant_command(app);
     twinwarp::add_what_if_command(app);
     twinwarp::add_verify_command(app);
+    twinwarp::add_restate_command(app);
     twinwarp::add_cluster_command(app);
     twinwarp::add_node_command(app);
     twinwarp::add_credentials_command(app);

@@ -4,8 +4,8 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/client_options.h"
+#include "cli/time_option.h"
 #include "connectors/replay.h"
-#include "http/request_parsing.h"
 
 namespace twinwarp {
 namespace {
@@ -49,20 +49,12 @@ void add_verify_command(CLI::App& app) {
   CLI::App& command = *app.add_subcommand(
       "verify", "Compare committed state with a sequential replay");
   add_client_options(command, options->client);
-  const auto add_time = [&](const char* name, std::optional<Time>& time,
-                            const char* help) {
-    command.add_option_function<std::string>(
-        name,
-        [&time, name](const std::string& text) {
-          time = get_or_throw(add_field_name(parse_time(text), name));
-        },
-        help);
-  };
-  add_time("--from", options->interval.from,
-           "Start from the committed state at this time; default: the start "
-           "of the retained history, or the last model upgrade");
-  add_time("--at", options->interval.to,
-           "Compare at this time; default: the commit point");
+  add_time_option(
+      command, "--from", options->interval.from,
+      "Start from the committed state at this time; default: the start "
+      "of the retained history, or the last model upgrade");
+  add_time_option(command, "--at", options->interval.to,
+                  "Compare at this time; default: the commit point");
   command.add_flag("--json", options->prints_json, "Print one JSON object");
   command.callback([options] { run_verify(*options); });
 }

@@ -157,8 +157,8 @@ absl::StatusOr<NamedReading> parse_reading_fields(
           field.key));
     }
   }
-  // An export has it on all resends; a replay needs it only for bad quality.
-  if (original_time && reading.value.get_type() == Value::Type::kBadQuality) {
+  // An export has it on all resends.
+  if (original_time && reading.value.get_type() != Value::Type::kString) {
     reading.value = reading.value.with_original_time(*original_time);
   }
   if (has_sensor && has_time && has_value) return reading;

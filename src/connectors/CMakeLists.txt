@@ -7,4 +7,5 @@ twinwarp_add_layer(connectors DEPENDS
   twinwarp_cluster
   twinwarp_formats
   twinwarp_ingest
+  twinwarp_query
 )

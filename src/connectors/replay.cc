@@ -90,65 +90,115 @@ absl::StatusOr<Snapshot> fetch_snapshot(HttpClient& client, LpIndex lp_count,
   return merge_snapshots(std::move(parts));
 }
 
-// Executes complete lines of the export. Returns the number of readings.
-absl::StatusOr<std::size_t> replay_lines(std::string_view lines,
-                                         const plant::PlantDefinition& plant,
-                                         SequentialEngine& engine) {
-  if (const std::size_t error = lines.find("{\"error\":");
-      error != std::string_view::npos) {
-    return convert_to_status({503, std::string(lines.substr(error))});
-  }
-  TWINWARP_ASSIGN_OR_RETURN(
-      const std::vector<Reading> readings,
-      parse_readings_json_lines(lines, [&](std::string_view name) {
-        return plant::find_sensor(plant, name);
-      }));
-  if (readings.empty()) return 0;
-  if (readings.front().time <= engine.get_time()) {
-    return absl::DataLossError(
-        fmt::format("the exported reading with time={} is out of order",
-                    format_time(readings.front().time)));
-  }
-  for (const Reading& reading : readings) engine.add_reading(reading);
-  // More readings may follow with the last one's time.
-  engine.run_until(readings.back().time - 1);
-  return readings.size();
+}  // namespace
+
+absl::StatusOr<PartitionedModel> load_version(const pb::Genesis& genesis,
+                                              VersionIndex version) {
+  return load_live_plant(
+      create_model_source(genesis, get_switch(genesis, version).revision_id()));
 }
 
-// Advances `snapshot` to `end_time`, within one version.
-absl::Status replay_readings(HttpClient& client, const PartitionedModel& model,
-                             Time end_time, Snapshot& snapshot,
-                             ReplayResult& result) {
-  if (snapshot.time == end_time) return absl::OkStatus();
-  const plant::PlantDefinition& plant = model.get_plant().get_definition();
-  SequentialEngine engine(*model.model, std::move(snapshot));
+absl::Status stream_export(HttpClient& client, std::string_view route,
+                           const plant::PlantDefinition& plant, Time from,
+                           Time to, const ReadingConsumer& consume) {
   std::string text;
-  const auto replay_piece = [&](std::string_view piece) {
-    text += piece;
-    // 0 if there is no line break.
-    const std::size_t size = text.rfind('\n') + 1;
-    TWINWARP_ASSIGN_OR_RETURN(const std::size_t count,
-                              replay_lines({text.data(), size}, plant, engine));
-    result.reading_count += count;
-    text.erase(0, size);
-    return absl::OkStatus();
-  };
-  // An export is silent while it finds no readings, and this client while it
-  // simulates. Short intervals keep both within the other side's timeout.
-  constexpr Duration kMaxExportLength = 5 * kMinute;
-  for (Time from = engine.get_time(); from < end_time;) {
-    const Time to = std::min(end_time, from + kMaxExportLength);
-    TWINWARP_RETURN_IF_ERROR(client.stream_body(
-        fmt::format("/v1/readings?from={}&to={}", from, to), replay_piece));
-    engine.run_until(to);
-    from = to;
+  return client.stream_body(
+      fmt::format("{}?from={}&to={}", route, from, to),
+      [&](std::string_view piece) {
+        text += piece;
+        // Empty if there is no line break.
+        const std::string_view lines(text.data(), text.rfind('\n') + 1);
+        if (const std::size_t error = lines.find("{\"error\":");
+            error != std::string_view::npos) {
+          return convert_to_status({503, std::string(lines.substr(error))});
+        }
+        TWINWARP_ASSIGN_OR_RETURN(
+            const std::vector<Reading> readings,
+            parse_readings_json_lines(lines, [&](std::string_view name) {
+              return plant::find_sensor(plant, name);
+            }));
+        text.erase(0, lines.size());
+        return consume(readings);
+      });
+}
+
+absl::StatusOr<Replay> Replay::start_at(HttpClient& client, Time time) {
+  TWINWARP_ASSIGN_OR_RETURN(const auto status,
+                            client.request_json("GET", "/v1/status"));
+  TWINWARP_ASSIGN_OR_RETURN(pb::Genesis genesis,
+                            fetch_revisions(client, status));
+  return start_at(client, std::move(genesis), time);
+}
+
+absl::StatusOr<Replay> Replay::start_at(HttpClient& client, pb::Genesis genesis,
+                                        std::optional<Time> time) {
+  // The first instant to replay follows `time`.
+  if (time)
+    TWINWARP_RETURN_IF_ERROR(check_replayable(genesis, "from", *time + 1));
+  Replay replay;
+  replay.version_ = find_version(genesis, time.value_or(genesis.start_time()));
+  TWINWARP_ASSIGN_OR_RETURN(replay.model_,
+                            load_version(genesis, replay.version_));
+  TWINWARP_ASSIGN_OR_RETURN(
+      replay.snapshot_,
+      time ? fetch_snapshot(client, replay.model_.lp_count, *time)
+           : create_initial_snapshot(*replay.model_.model,
+                                     genesis.start_time()));
+  replay.genesis_ = std::move(genesis);
+  return replay;
+}
+
+const PlantVersion& Replay::get_plant() const {
+  return *model_.plant_versions.at(get_model_version(genesis_, version_) - 1);
+}
+
+absl::Status Replay::run_until(Time time, const ReadingSource& read_interval) {
+  for (Time end_time = 0;
+       (end_time = get_version_end_time(genesis_, version_)) < time;) {
+    TWINWARP_RETURN_IF_ERROR(run_version_until(end_time, read_interval));
+    TWINWARP_RETURN_IF_ERROR(migrate_state());
   }
-  result.event_count += engine.get_event_count();
-  snapshot = engine.take_snapshot();
+  return run_version_until(time, read_interval);
+}
+
+absl::Status Replay::migrate_state() {
+  while (get_version_end_time(genesis_, version_) == snapshot_.time) {
+    TWINWARP_ASSIGN_OR_RETURN(PartitionedModel next,
+                              load_version(genesis_, ++version_));
+    migrate_to_version(genesis_, version_, model_, next, snapshot_);
+    model_ = std::move(next);
+  }
   return absl::OkStatus();
 }
 
-}  // namespace
+absl::Status Replay::run_version_until(Time time,
+                                       const ReadingSource& read_interval) {
+  if (snapshot_.time == time) return absl::OkStatus();
+  SequentialEngine engine(*model_.model, std::move(snapshot_));
+  const auto execute_readings = [&](std::span<const Reading> readings) {
+    if (readings.empty()) return absl::OkStatus();
+    if (readings.front().time <= engine.get_time()) {
+      return absl::DataLossError(
+          fmt::format("the exported reading with time={} is out of order",
+                      format_time(readings.front().time)));
+    }
+    for (const Reading& reading : readings) engine.add_reading(reading);
+    // More readings may follow with the last one's time.
+    engine.run_until(readings.back().time - 1);
+    reading_count_ += readings.size();
+    return absl::OkStatus();
+  };
+  for (Time from = engine.get_time(); from < time;) {
+    const Time to = std::min(time, from + kMaxExportLength);
+    TWINWARP_RETURN_IF_ERROR(read_interval(get_plant().get_definition(), from,
+                                           to, execute_readings));
+    engine.run_until(to);
+    from = to;
+  }
+  event_count_ += engine.get_event_count();
+  snapshot_ = engine.take_snapshot();
+  return absl::OkStatus();
+}
 
 absl::StatusOr<ReplayResult> replay_history(HttpClient& client,
                                             const ReplayInterval& interval) {
@@ -172,10 +222,7 @@ absl::StatusOr<ReplayResult> replay_history(HttpClient& client,
                             fetch_revisions(client, status));
   TWINWARP_RETURN_IF_ERROR(check_replayable(genesis, "at", result.time));
   std::optional<Time> from = interval.from;
-  if (from) {
-    // The first instant to replay follows `from`.
-    TWINWARP_RETURN_IF_ERROR(check_replayable(genesis, "from", *from + 1));
-  } else {
+  if (!from) {
     from = find_model_end(genesis, plant::kModelVersion - 1);
     TWINWARP_ASSIGN_OR_RETURN(const Time history_start,
                               parse_time_field(status, "history_start"));
@@ -186,28 +233,14 @@ absl::StatusOr<ReplayResult> replay_history(HttpClient& client,
   }
   result.from = from.value_or(genesis.start_time());
 
-  VersionIndex version = find_version(genesis, result.from);
-  const auto load_model = [&] {
-    return load_live_plant(create_model_source(
-        genesis, get_switch(genesis, version).revision_id()));
-  };
-  TWINWARP_ASSIGN_OR_RETURN(PartitionedModel model, load_model());
-  TWINWARP_ASSIGN_OR_RETURN(
-      Snapshot snapshot,
-      from ? fetch_snapshot(client, model.lp_count, *from)
-           : create_initial_snapshot(*model.model, result.from));
-  for (Time end_time = 0;
-       (end_time = get_version_end_time(genesis, version)) < result.time;) {
-    TWINWARP_RETURN_IF_ERROR(
-        replay_readings(client, model, end_time, snapshot, result));
-    ++version;
-    TWINWARP_ASSIGN_OR_RETURN(PartitionedModel next, load_model());
-    migrate_to_version(genesis, version, model, next, snapshot);
-    model = std::move(next);
-  }
-  TWINWARP_RETURN_IF_ERROR(
-      replay_readings(client, model, result.time, snapshot, result));
-  result.replay_digest = format_digest(compute_digest(snapshot));
+  TWINWARP_ASSIGN_OR_RETURN(Replay replay,
+                            Replay::start_at(client, genesis, from));
+  TWINWARP_RETURN_IF_ERROR(replay.run_until(
+      result.time,
+      std::bind_front(stream_export, std::ref(client), "/v1/readings")));
+  result.replay_digest = format_digest(compute_digest(replay.get_snapshot()));
+  result.reading_count = replay.get_reading_count();
+  result.event_count = replay.get_event_count();
   return result;
 }
 

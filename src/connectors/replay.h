@@ -1,12 +1,70 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <optional>
+#include <span>
 #include <string>
 
 #include "client/http_client.h"
+#include "cluster/version_history.h"
+#include "model/partitioned_model.h"
+#include "model/plant_version.h"
 
 namespace twinwarp {
+
+// An export is silent while it finds no readings, and its client while it
+// simulates. This length keeps both within the other side's timeout.
+inline constexpr Duration kMaxExportLength = 5 * kMinute;
+
+using ReadingConsumer = std::function<absl::Status(std::span<const Reading>)>;
+// Passes the readings of (from, to], in which `plant` applies, to `consume` in
+// time order.
+using ReadingSource =
+    std::function<absl::Status(const plant::PlantDefinition& plant, Time from,
+                               Time to, const ReadingConsumer& consume)>;
+
+// With the first two arguments bound, the ReadingSource of an export's `route`.
+absl::Status stream_export(HttpClient& client, std::string_view route,
+                           const plant::PlantDefinition& plant, Time from,
+                           Time to, const ReadingConsumer& consume);
+
+absl::StatusOr<PartitionedModel> load_version(const pb::Genesis& genesis,
+                                              VersionIndex version);
+
+// Runs the sequential engine on a cluster's plant and seed, across its edits.
+class Replay {
+ public:
+  // Begins with the committed state at `time`. The node of `client` must have
+  // answered a query for the last time to replay, so that it knows every switch
+  // before that.
+  static absl::StatusOr<Replay> start_at(HttpClient& client, Time time);
+  // Without `time`, it computes the initial state.
+  static absl::StatusOr<Replay> start_at(HttpClient& client,
+                                         pb::Genesis genesis,
+                                         std::optional<Time> time);
+
+  absl::Status run_until(Time time, const ReadingSource& read_interval);
+  // Applies the switches at the current time.
+  absl::Status migrate_state();
+
+  const pb::Genesis& get_genesis() const { return genesis_; }
+  // The version of get_snapshot.
+  const PlantVersion& get_plant() const;
+  const Snapshot& get_snapshot() const { return snapshot_; }
+  std::uint64_t get_reading_count() const { return reading_count_; }
+  std::uint64_t get_event_count() const { return event_count_; }
+
+ private:
+  absl::Status run_version_until(Time time, const ReadingSource& read_interval);
+
+  pb::Genesis genesis_;
+  VersionIndex version_ = 0;
+  PartitionedModel model_;
+  Snapshot snapshot_;
+  std::uint64_t reading_count_ = 0;
+  std::uint64_t event_count_ = 0;
+};
 
 struct ReplayInterval {
   // Absent means the last switch of the model version or, without one, the
