@@ -12,3 +12,23 @@ So it never named a station with fewer shifts, and it favored the first lane of 
 
 The lanes of a split can run on different nodes, so a what-if pools their loads when it completes a run.
 Live changes of calendars and capacities do not change the pauses that are subtracted.
+
+## Against paired runs
+
+Each station of a random plant with three shops was made 5% faster for 200 days. The table counts the plants in which the
+named station has at least 90% of the best gain.
+
+| Plants | Active time | Load |
+|---|---|---|
+| One calendar | 30 of 30 | 30 |
+| Different calendars, small stores | 25 of 30 | 30 |
+| Large stores | 8 of 20 | 19 |
+| Mixed stores | 16 of 20 | 19 |
+| Parallel stations | 16 of 20 | 16 |
+
+**Both rules fail on the balanced `examples/car-plant.json`.** Its booths have the highest load, 0.911 against 0.902
+for `framing-5`, but stores decouple them. In 30 days `booth-a-1` gains nothing, and `framing-5` about 75 jobs (0.2%).
+With framing on two shifts, the load names `roof-2`, which gains 15 jobs against 116.
+
+Not built: name the station with the least maximum of its starved and blocked shares. On the car plant that is
+`framing-5` (0.029) and then `underbody-6` (0.032), once the booths are pooled. They are also the two best by gain.
