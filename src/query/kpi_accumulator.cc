@@ -124,7 +124,7 @@ json KpiAccumulator::describe_interval(const PlantVersion& plant,
     json& kpis = report["areas"][definition.areas.at(area)];
     if (kpis.is_null()) {
       if (!full_report)
-        full_report = plant::derive_kpi_report(definition, sums.from, sums.to);
+        full_report = plant.derive_kpi_report(sums.from, sums.to);
       kpis = plant::convert_to_json(definition, full_report->areas[area]);
     }
     restrict_kpis(sums.from.areas[area], sums.to.areas[area], duration, kpis);
