@@ -142,8 +142,9 @@ void assign_exit_marks(PlantDefinition& plant) {
     if (plant.objects[index].can_hold_parts())
       has_main_flow[plant.objects[index].area] = true;
   }
-  std::ranges::stable_partition(
-      areas, [&](AreaIndex area) -> bool { return has_main_flow[area]; });
+  std::stable_partition(
+      areas.begin(), areas.end(),
+      [&](AreaIndex area) -> bool { return has_main_flow[area]; });
   assign_bit_fields(areas, plant);
 }
 

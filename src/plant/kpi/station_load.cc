@@ -9,15 +9,19 @@ std::int64_t StationLoadMeter::compute_load(const ActiveTime& increase) {
   const Duration off_shift_time =
       increase.off_shift_milliseconds * kMillisecond;
   Duration unusable_time = off_shift_time;
-  for (const CalendarCoupling& coupling :
-       std::ranges::equal_range(plant_.calendar_couplings, increase.object, {},
-                                &CalendarCoupling::station)) {
-    const ShiftOverlap& overlap = compute_overlap(
-        plant_.objects[increase.object].parameters.calendar, coupling.calendar);
+  for (auto coupling =
+           std::ranges::lower_bound(plant_.calendar_couplings, increase.object,
+                                    {}, &CalendarCoupling::station);
+       coupling != plant_.calendar_couplings.end() &&
+       coupling->station == increase.object;
+       ++coupling) {
+    const ShiftOverlap& overlap =
+        compute_overlap(plant_.objects[increase.object].parameters.calendar,
+                        coupling->calendar);
     // A change may have replaced the calendar of the plant file.
     Duration time = std::min(off_shift_time, overlap.off_shift_time);
     for (const Duration pause_time : overlap.pause_times)
-      time += std::max<Duration>(pause_time - coupling.buffered_time, 0);
+      time += std::max<Duration>(pause_time - coupling->buffered_time, 0);
     unusable_time = std::max(unusable_time, time);
   }
   const Duration length = interval_.end - interval_.begin;
@@ -58,9 +62,11 @@ const StationLoadMeter::ShiftOverlap& StationLoadMeter::compute_overlap(
 
 const LaneStation* find_lane_station(const PlantDefinition& plant,
                                      ObjectIndex station) {
-  const auto matches = std::ranges::equal_range(plant.lane_stations, station,
-                                                {}, &LaneStation::station);
-  return matches.empty() ? nullptr : &matches.front();
+  const auto entry = std::ranges::lower_bound(plant.lane_stations, station, {},
+                                              &LaneStation::station);
+  return entry != plant.lane_stations.end() && entry->station == station
+             ? &*entry
+             : nullptr;
 }
 
 void pool_lane_loads(const PlantDefinition& plant,
