@@ -62,3 +62,22 @@ The width at first belonged to the epoch, so every new epoch repeated the storm.
 
 The window now applies at all times, is the same on all nodes, and has a minimum that follows the duration of a wave:
 see [slow_node_lag_grows](bugs/slow_node_lag_grows.md).
+
+## Reads during a hold
+
+**Problem.** While a silent source held the commit point, the limit of 5 s froze every speculative read, and an unrelated station
+lacked an acknowledged fault.
+
+| Option | Result |
+|---|---|
+| Answer 503 | Not built. The dashboard would be blind just when a gateway fails. |
+| Simulate only the object for each read | Not built. Without its neighbors, every station is soon blocked or starved. |
+| **Let memory, not time, limit the timeline** | Exact, but only up to a sixteenth of `memory_budget`. |
+| **Beyond that, simulate the object's LP alone** | It has all readings, and lacks the parts that other LPs send after the commit point. |
+
+`LpProjector` keeps one snapshot for each LP that is read, 2 s behind wall-clock, and no saved states. A call executes at most 20,000 events
+and the rest of their instant; the reader's retries continue it. A backlog after a long hold meets a full engine, which
+[takes its readings on demand](bugs/overload_exceeds_memory.md#readings-on-demand).
+
+Removing the 5 s was not enough: the catch-up window also ended at 10 s, and now applies only after a rollback storm. The first version also judged
+the engine by its horizon, so a read during the re-execution after a deep rollback lacked a reading. `SpeculationTest` covers both paths.

@@ -148,7 +148,8 @@ absl::StatusOr<pb::SpeculativeReply> Epoch::read_state(
     return absl::UnavailableError(fmt::format(
         "node {} is not the primary of LP {}", context_.get_index(), lp));
   }
-  pb::SpeculativeReply reply = timeline_->read_state(object);
+  TWINWARP_ASSIGN_OR_RETURN(pb::SpeculativeReply reply,
+                            timeline_->read_state(object));
   reply.set_commit_time(
       std::min(reply.time(), state_.view.commit_point.time()));
   return reply;

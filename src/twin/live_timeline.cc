@@ -1,5 +1,7 @@
 #include "twin/live_timeline.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <memory>
 #include <utility>
@@ -12,8 +14,6 @@ namespace {
 
 // Each reading undoes up to this much of its object's future.
 constexpr Duration kLead = kSecond;
-// How far the timeline runs past the closed time while commit is stalled.
-constexpr Duration kMaxSpeculation = 5 * kSecond;
 constexpr Duration kUnboundedLead = kMinute;
 // The horizon moves in steps, so that a peer gets few and large batches.
 constexpr Duration kHorizonStep = 100 * kMillisecond;
@@ -114,6 +114,10 @@ void LiveTimeline::add_readings(const ReadingSet& readings) {
     if (is_executable(reading)) engine_.add_reading(reading);
   }
   unbatched_reading_time_ = std::min(unbatched_reading_time_, first_time);
+  if (!projector_.has_snapshots()) return;
+  for (const Reading& reading : readings)
+    projector_.record_reading(context_.model.get_sensor_lp(reading.sensor),
+                              reading.time);
 }
 
 bool LiveTimeline::is_engine_full() const {
@@ -246,9 +250,7 @@ bool LiveTimeline::advance_horizon() {
   if (horizon_ >= get_bulk_limit()) return false;
   const Time now = clock_.get_time();
   const Time limit =
-      context_.has_unbounded_optimism
-          ? now + kUnboundedLead
-          : std::min(now + kLead, closed_time_ + kMaxSpeculation);
+      now + (context_.has_unbounded_optimism ? kUnboundedLead : kLead);
   Time target =
       horizon_ + (recorder_ && step_reading_count_ < kMaxLongStepReadingCount
                       ? kLongHorizonStep
@@ -270,7 +272,10 @@ bool LiveTimeline::advance_horizon() {
 
 Time LiveTimeline::get_execution_limit() const {
   const Time limit = std::min(loaded_time_, get_bulk_limit());
-  return context_.has_unbounded_optimism
+  // Without a rollback storm, only memory limits speculation.
+  const bool is_window_open =
+      !is_bulk() && window_.get_width() >= CatchUpWindow::kMaxWidth;
+  return context_.has_unbounded_optimism || is_window_open
              ? limit
              : std::min(limit, final_time_ + window_.get_width());
 }
@@ -422,19 +427,44 @@ bool LiveTimeline::release_through(Time time) {
   if (time == final_time_) return false;
   TWINWARP_CHECK(time < get_unbatched_time());
   engine_.commit_through(time, nullptr);
+  projector_.release_through(time);
   final_time_ = time;
   return true;
 }
 
-pb::SpeculativeReply LiveTimeline::read_state(ObjectIndex object) const {
+bool LiveTimeline::needs_projection(Time now) {
+  return (get_execution_limit() < now || engine_.has_pending_event(now)) &&
+         closed_time_ + kMaxWriteAheadLag < now &&
+         final_time_ + kLead >= closed_time_ && !is_bulk() &&
+         !replicas_.has_span_through(kMaxTime) &&
+         now <= get_version_end_time(context_.genesis, version_);
+}
+
+absl::StatusOr<pb::SpeculativeReply> LiveTimeline::read_state(
+    ObjectIndex object) {
   const PartitionedModel& model = context_.model;
-  const Time time = std::clamp(clock_.get_time(), final_time_,
-                               std::max(final_time_, get_execution_limit()));
+  const LpIndex lp = model.object_lps[object];
+  const Segment& tail = replicas_.find_replica(lp)->tail;
+  Time time = clock_.get_time();
   pb::SpeculativeReply reply;
+  if (needs_projection(time)) {
+    const Time commit_time =
+        std::max(replicas_.get_commit_time(), tail.checkpoint.snapshot.time);
+    const std::optional<std::string> state =
+        projector_.project_state(lp, tail, object, commit_time, time);
+    if (!state) {
+      return absl::UnavailableError(
+          fmt::format("node {} is still simulating LP {} from commit_point={}",
+                      context_.get_index(), lp, format_time(commit_time)));
+    }
+    reply.set_state(*state);
+  } else {
+    time = std::clamp(time, final_time_,
+                      std::max(final_time_, get_execution_limit()));
+    reply.set_state(engine_.copy_state(object, time));
+  }
   reply.set_time(time);
   reply.set_version(version_);
-  reply.set_state(engine_.copy_state(object, time));
-  const Segment& tail = replicas_.find_replica(model.object_lps[object])->tail;
   const auto is_own_sensor = [&](SensorIndex sensor) {
     return model.model->get_reading_receiver(sensor) == object;
   };

@@ -13,6 +13,7 @@
 #include "twin/bulk_recorder.h"
 #include "twin/catch_up_window.h"
 #include "twin/event_links.h"
+#include "twin/lp_projector.h"
 #include "twin/problem_recorder.h"
 #include "twin/twin.pb.h"
 
@@ -80,7 +81,8 @@ class LiveTimeline {
     return object < model_->object_lps.size();
   }
   // Requires: this node is the primary of `object`.
-  pb::SpeculativeReply read_state(ObjectIndex object) const;
+  // Fails with kUnavailable while LpProjector needs further calls.
+  absl::StatusOr<pb::SpeculativeReply> read_state(ObjectIndex object);
   TimeWarpStatistics get_statistics() const { return engine_.get_statistics(); }
   // The memory for bulk steps, including that of this node's replicas.
   std::size_t get_bulk_bytes() const;
@@ -126,6 +128,9 @@ class LiveTimeline {
   Time get_execution_limit() const;
   // The earliest time for which a history batch has yet to be written.
   Time get_unbatched_time() const;
+  // Whether the engine trails `now` although it has finished the closed time,
+  // as when it has no memory for a long hold.
+  bool needs_projection(Time now);
   // If no source held the commit point.
   Time get_closable_time() const;
   // The time to which the next history batch extends.
@@ -166,6 +171,7 @@ class LiveTimeline {
   // The end of the last slice of a bulk step, if work remained after it.
   std::optional<Time> busy_slice_time_;
   TimeWarpEngine engine_;
+  LpProjector projector_{*model_->model};
   // Whether the last slice ended with work left.
   bool is_executing_ = false;
 };
