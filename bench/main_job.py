@@ -15,10 +15,11 @@ from typing import Any
 
 from checker.audit import run_verify
 from churn import FAULT_DURATION, FAULT_PERIOD, SELECTION_LEAD_TIME
-from commit_sampler import CommitSampler, summarize_faults
+from commit_sampler import SAMPLE_INTERVAL, CommitSampler, summarize_faults
 from disturbances import MIN_RUN_DURATION, Disturbances, add_disturbance_options
 from fault_trials import sleep_until
 from feed_sampler import FeedSampler
+from experiment import MAX_HEALTHY_LAG
 from harness.client import MILLISECOND, SECOND, Client, get_time
 from harness.deployment import Deployment, add_deployment_options, open_deployment
 from harness.feed import list_feed_arguments
@@ -30,6 +31,7 @@ from output_check import compare_output
 from percentiles import compute_percentiles
 from planners import Planners
 from sharded_feed import run_sharded_feed
+from telegraf_sender import run_telegraf
 from steal_time import compute_steal_share, read_cpu_times
 
 # For starting the samplers and reading the traces.
@@ -45,6 +47,10 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--warm-up", type=float, default=5, help="in seconds")
     parser.add_argument(
         "--rate", type=int, default=30000, help="readings/s; 0 starts no feed"
+    )
+    parser.add_argument("--sender", choices=("feed", "telegraf"), default="feed")
+    parser.add_argument(
+        "--restart", action="store_true", help="of all nodes, at half the duration"
     )
     parser.add_argument("--shards", type=int, default=1, help="feed processes")
     parser.add_argument("--feed-options", default="", help="for `twinwarp feed`")
@@ -71,10 +77,10 @@ def parse_options() -> argparse.Namespace:
         help="verifies only the end, or with 0 nothing; default: the whole run",
     )
     options = parser.parse_args()
-    if options.check_output and not options.rate:
-        parser.error("--check-output needs the feed, which --rate=0 disables")
-    if options.url and (options.noisy or options.churn) and not options.start:
-        parser.error("--noisy and --churn with --url need the --start of noisy_node.py")
+    if options.check_output and (not options.rate or options.sender != "feed"):
+        parser.error("--check-output needs --sender=feed and a --rate above 0")
+    if options.restart and options.url:
+        parser.error("--restart needs a local cluster, which --url disables")
     return options
 
 
@@ -133,10 +139,15 @@ def measure_load(
             planners.start_planners(workers, options.planners)
             node_sampler = NodeSampler(endpoints, workers)
             print(f"{time.strftime('%T')} measuring", file=sys.stderr)
+            if options.restart and cluster:
+                sleep_until((start + end) // 2)
+                cluster.stop()
+                cluster.start()
             sleep_until(end)
             steal_share = compute_steal_share(cpu_times, read_cpu_times())
             feed_delays = feed_sampler.get_delay_percentiles()
     lags = commit_sampler.list_lags(start, end)
+    unhealthy_count = sum(lag >= MAX_HEALTHY_LAG for lag in lags)
     # The last watermark that an instant needs is sent this long after it.
     own_shares = (lag - options.input_delay_ms * MILLISECOND for lag in lags)
     return {
@@ -149,6 +160,7 @@ def measure_load(
         },
         "commit_lag_ms": compute_percentiles(lags, MILLISECOND),
         "own_share_ms": compute_percentiles(own_shares, MILLISECOND),
+        "lag_over_2s_ms": unhealthy_count * SAMPLE_INTERVAL // MILLISECOND,
         "longest_stalls": commit_sampler.describe_stalls(start, end, options.stalls),
         **describe_faults(disturbances, commit_sampler),
         **(disturbances.get_report() if processes else {}),
@@ -168,7 +180,10 @@ def run_benchmark(deployment: Deployment, options: argparse.Namespace) -> Any:
     feed_options = shlex.split(options.feed_options)
     with contextlib.ExitStack() as stack:
         feed_process_ids = []
-        if options.rate:
+        if options.rate and options.sender == "telegraf":
+            sender = run_telegraf(deployment.endpoints, options.rate)
+            report["feed"] = stack.enter_context(sender)
+        elif options.rate:
             feed = run_sharded_feed(
                 deployment.endpoints, options.rate, options.shards, *feed_options
             )

@@ -73,7 +73,7 @@ class Client:
     def __init__(self, endpoints: Endpoints, node: int = 0) -> None:
         self.urls = endpoints.urls
         self.node = node % len(self.urls)
-        self._headers = {"Content-Type": "application/json"}
+        self._headers: dict[str, str] = {}
         if endpoints.token_file:
             token = endpoints.token_file.read_text().strip()
             self._headers["Authorization"] = f"Bearer {token}"
@@ -84,12 +84,23 @@ class Client:
         self, method: str, path: str, body: Any = None, timeout: float = 5
     ) -> Reply:
         """Sends one request, without retries; `body` is encoded as JSON."""
-        node = self.node
         payload = None if body is None else json.dumps(body).encode()
+        headers = {"Content-Type": "application/json"}
+        return self.send_bytes(method, path, payload, headers, timeout)
+
+    def send_bytes(
+        self,
+        method: str,
+        path: str,
+        payload: Optional[bytes],
+        headers: dict[str, str],
+        timeout: float,
+    ) -> Reply:
+        node = self.node
         connection = self._get_connection(node, timeout)
         start = get_time()
         try:
-            connection.request(method, path, payload, self._headers)
+            connection.request(method, path, payload, self._headers | headers)
             response = connection.getresponse()
             reply = Reply(node, response.status, response.read(), start, get_time())
         except (OSError, http.client.HTTPException) as error:
