@@ -209,8 +209,13 @@ HttpResponse create_write_response(const IngestOutcome& outcome,
   return response;
 }
 
-void submit_write(ApiContext& context, ParsedWrite parsed,
+void submit_write(ApiContext& context, WriteEndpoint& endpoint,
+                  const WriteOptions& options, ParsedWrite parsed,
                   const Responder& responder) {
+  endpoint.ignored.add_counts(parsed.ignored);
+  parsed.request.identity = endpoint.heartbeats.record_request(
+      options.source, parsed.request.heartbeat_time,
+      options.format.arrival_time);
   context.admission.submit_request(
       std::move(parsed.request),
       [&context, responder, ignored_count = parsed.ignored.get_total_count()](
@@ -244,7 +249,7 @@ absl::StatusOr<Time> get_arrival_time(const TwinService& service) {
   return service.get_cluster_time();
 }
 
-// Parses `body` again once the cluster has decided the owners of new series.
+// Parses `body` again if the cluster gives a sensor to another series.
 void start_write(ApiContext& context,
                  const std::shared_ptr<WriteEndpoint>& endpoint,
                  const WriteOptions& options,
@@ -259,15 +264,13 @@ void start_write(ApiContext& context,
           return responder.send_response(create_write_error(parsed.status()));
         }
         if (parsed->unconfirmed_bindings.empty()) {
-          endpoint->ignored.add_counts(parsed->ignored);
-          parsed->request.identity = endpoint->heartbeats.record_request(
-              options.source, parsed->request.heartbeat_time,
-              options.format.arrival_time);
-          return submit_write(context, *std::move(parsed), responder);
+          return submit_write(context, *endpoint, options, *std::move(parsed),
+                              responder);
         }
         const Time deadline = options.format.arrival_time + kMaxRequestAge;
+        const auto pending = std::make_shared<ParsedWrite>(*std::move(parsed));
         confirm_bindings(
-            context.service, std::move(parsed->unconfirmed_bindings),
+            context.service, pending->unconfirmed_bindings,
             options.contested_bindings, endpoint->bindings,
             [=, &context](
                 const absl::StatusOr<std::vector<SeriesBinding>>& contested) {
@@ -280,6 +283,15 @@ void start_write(ApiContext& context,
               }
               if (!status.ok()) {
                 return responder.send_response(create_write_error(status));
+              }
+              const auto is_owner = [&](const SeriesBinding& binding) {
+                return endpoint->bindings.bind_series(binding) == binding.tag;
+              };
+              if (contested->empty() &&
+                  std::ranges::all_of(pending->unconfirmed_bindings,
+                                      is_owner)) {
+                return submit_write(context, *endpoint, options,
+                                    std::move(*pending), responder);
               }
               WriteOptions next_options = options;
               next_options.contested_bindings = *contested;
