@@ -29,6 +29,7 @@ describes the code of its time. The [docs](../docs) describe the present.
 - [Releasing a copy](copy-release.md)
 - [The node process is crash-only](crash-only-node.md)
 - [Moving LPs off a slow node](slow-nodes.md)
+- [Zones](zones.md)
 - [Static placement or load-driven migration](load-migration.md)
 - [The version switch](version-switch.md)
 - [Changing settings on a running cluster](changeable-settings.md)

@@ -33,6 +33,14 @@ groups:
         annotations:
           summary: Only {{ $value }} of the five control nodes vote.
           action: Restart or replace the missing control node.
+      - alert: TwinwarpZoneLossNotSurvivable
+        # The series moves with the coordinator.
+        expr: max by (job) (twinwarp_cluster_zone_risk) == 1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: The cluster would not survive the loss of one of its zones.
+          action: Run `twinwarp status`, which gives the reason.
       - alert: TwinwarpHistoryUnderReplicated
         expr: twinwarp_missing_segments > 0 and delta(twinwarp_missing_segments[5m]) >= 0
         for: 10m

@@ -10,6 +10,7 @@ tests:
       - {series: 'twinwarp_coordinator{job="twinwarp", instance="b"}', values: 0x30}
       - {series: 'twinwarp_commit_lag_seconds{job="twinwarp", instance="a"}', values: 1.1x30}
       - {series: 'twinwarp_cluster_voters{job="twinwarp"}', values: 5x30}
+      - {series: 'twinwarp_cluster_zone_risk{job="twinwarp"}', values: 0x30}
       - {series: 'twinwarp_missing_segments{job="twinwarp"}', values: 900-10x30}
       - {series: 'twinwarp_cluster_evictions_total{job="twinwarp"}', values: 7x30}
       - {series: 'twinwarp_disk_free_bytes{job="twinwarp"}', values: 20x30}
@@ -34,6 +35,7 @@ tests:
       - {series: 'twinwarp_coordinator{job="twinwarp"}', values: 0x30}
       - {series: 'twinwarp_commit_lag_seconds{job="twinwarp"}', values: 3x30}
       - {series: 'twinwarp_cluster_voters{job="twinwarp"}', values: 4x30}
+      - {series: 'twinwarp_cluster_zone_risk{job="twinwarp"}', values: 1x30}
       - {series: 'twinwarp_missing_segments{job="twinwarp"}', values: 900x30}
       - {series: 'twinwarp_cluster_evictions_total{job="twinwarp"}', values: 0+1x30}
       - {series: 'twinwarp_disk_free_bytes{job="twinwarp"}', values: 10x30}
@@ -52,4 +54,4 @@ tests:
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 30m
-        exp_samples: [{labels: "{}", value: 16}]
+        exp_samples: [{labels: "{}", value: 17}]

@@ -50,6 +50,7 @@ struct ClusterOptions {
   std::string directory;
   LocalClusterOptions local;
   NodeIndex node = 0;
+  std::string zone;
   std::string timeout = "5m";
   bool is_json = false;
 };
@@ -108,6 +109,14 @@ void add_up_command(CLI::App& group, const SharedOptions& options) {
         options->local.node_count = count;
       },
       "Number of nodes (default 5)");
+  command
+      .add_option("--zones", options->local.zone_count,
+                  "Number of zones, as equal blocks of consecutive nodes")
+      ->check(CLI::Range(1, 2000));
+  command
+      .add_flag("--tiebreaker", options->local.has_tiebreaker,
+                "With --zones=2: the last node is the tiebreaker")
+      ->needs("--zones");
   json& changes = options->local.config_changes;
   add_config_option<std::uint64_t>(command, changes, "/seed", "Random seed");
   command
@@ -181,9 +190,11 @@ void add_local_commands(CLI::App& group, const SharedOptions& options) {
   add_local_command(group, *options, "add-node", "Add a node on this machine")
       .callback([options] {
         LocalNodes nodes = options->open_startable_cluster();
-        throw_if_error(add_local_node(nodes, options->get_timeout()));
+        throw_if_error(
+            add_local_node(nodes, options->zone, options->get_timeout()));
         options->print_nodes(nodes.get_config());
-      });
+      })
+      ->add_option("--zone", options->zone, "Its zone (default: the smallest)");
 
   add_local_command(group, *options, "restart",
                     "Restart the nodes on this machine one by one")
@@ -272,11 +283,23 @@ void add_remote_commands(CLI::App& group, const SharedOptions& options) {
   CLI::App& declare = add_command(group, *options, "declare-lost",
                                   "Let recovery continue without absent nodes");
   const auto lost_nodes = std::make_shared<std::vector<NodeIndex>>();
-  declare.add_option("--node", *lost_nodes, "Node index; may be repeated")
-      ->required();
+  CLI::App& targets =
+      *declare.add_option_group("Lost machines")->require_option(1);
+  targets.add_option("--node", *lost_nodes, "Node index; may be repeated");
+  targets.add_option("--zone", options->zone, "All nodes of this zone");
   declare.callback(
       [options, client_options = create_client_options(declare), lost_nodes] {
         HttpClient client(*client_options);
+        if (lost_nodes->empty()) {
+          const ZoneMap zones = get_or_throw(fetch_zones(client));
+          const auto zone = zones.find(options->zone);
+          if (zone == zones.end()) {
+            throw CommandError(
+                fmt::format("--zone=\"{}\" is none of the cluster's zones {}",
+                            options->zone, json(zones).dump()));
+          }
+          lost_nodes->assign(zone->second.begin(), zone->second.end());
+        }
         throw_if_error(
             declare_nodes_lost(client, *lost_nodes, options->get_timeout()));
         options->print_completion();
@@ -287,7 +310,11 @@ void add_remote_commands(CLI::App& group, const SharedOptions& options) {
   wait.callback([options, client_options = create_client_options(wait)] {
     HttpClient client(*client_options);
     throw_if_error(wait_for_full_redundancy(client, options->get_timeout()));
-    options->print_completion();
+    const json status = get_or_throw(client.request_json("GET", "/v1/status"));
+    if (!options->is_json) return print_zone_loss(status);
+    const json zone_loss = status.value("zone_loss", json());
+    if (zone_loss.is_null()) return options->print_completion();
+    fmt::print("{}\n", json{{"zone_loss", zone_loss}}.dump());
   });
 }
 

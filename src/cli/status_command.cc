@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/client_options.h"
+#include "node/cluster_operations.h"
 
 namespace twinwarp {
 namespace {
@@ -36,8 +37,16 @@ void print_omitted_count(const json& rows) {
 }
 
 void print_nodes(const json& status) {
-  constexpr std::string_view kRow = "{:>5}  {:<9} {:<12} {:>9} {:>9}  {}\n";
-  fmt::print(kRow, "NODE", "STATE", "ROLE", "PRIMARIES", "REPLICAS", "URL");
+  constexpr std::string_view kRow = "{:>5}  {:<9} {:<12} {:>9} {:>9}  {}{}\n";
+  const bool has_zones = !status.value("zone_loss", json()).is_null();
+  const auto format_zone = [has_zones](const json& zone) {
+    return has_zones
+               ? fmt::format("{:<12} ",
+                             zone.is_null() ? "-" : zone.get<std::string>())
+               : "";
+  };
+  fmt::print(kRow, "NODE", "STATE", "ROLE", "PRIMARIES", "REPLICAS",
+             format_zone("ZONE"), "URL");
   const auto is_inactive = [](const json& node) {
     return node.at("state") != "active";
   };
@@ -46,7 +55,7 @@ void print_nodes(const json& status) {
     if (node.at("index") == status.at("coordinator")) role = "coordinator";
     fmt::print(kRow, node.at("index").dump(), get_text(node, "state"), role,
                node.at("primary_count").dump(), node.at("replica_count").dump(),
-               get_text(node, "url"));
+               format_zone(node.value("zone", json())), get_text(node, "url"));
   }
   print_omitted_count(status.at("nodes"));
 }
@@ -85,6 +94,7 @@ void print_status(const json& status) {
              get_text(status, "commit_point"), status.at("epoch").dump(),
              status.at("object_count").dump(), status.at("lps").size());
   print_catch_up(status.value("catch_up", json()));
+  print_zone_loss(status);
   if (const json nodes = status.value("absent_nodes", json()); !nodes.empty()) {
     fmt::print("absent nodes: {}\n",
                fmt::join(nodes.get<std::vector<std::uint32_t>>(), ", "));

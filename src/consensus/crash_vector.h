@@ -29,9 +29,13 @@ inline pb::CrashVector create_crash_vector(const VoterSet& voters) {
   return vector;
 }
 
+inline VoterSet get_voters(const pb::CrashVector& vector) {
+  return {static_cast<std::uint32_t>(vector.generations_size()),
+          vector.voters()};
+}
+
 inline int get_voter_rank(const pb::CrashVector& vector, NodeIndex voter) {
-  const VoterSet voters(vector.generations_size(), vector.voters());
-  return static_cast<int>(voters.get_rank(voter));
+  return static_cast<int>(get_voters(vector).get_rank(voter));
 }
 
 inline const pb::Generation& get_generation(const pb::CrashVector& vector,
@@ -53,9 +57,11 @@ inline bool raise_generation(pb::CrashVector& vector, NodeIndex voter,
 inline bool merge_crash_vector(pb::CrashVector& vector,
                                const pb::CrashVector& other) {
   bool has_changed = false;
-  NodeIndex voter = 0;
+  const VoterSet voters = get_voters(vector);
+  std::uint32_t rank = 0;
   for (const pb::Generation& generation : other.generations()) {
-    has_changed |= raise_generation(vector, voter++, generation);
+    has_changed |=
+        raise_generation(vector, voters.get_node(rank++), generation);
   }
   return has_changed;
 }

@@ -269,7 +269,7 @@ void ControlNode::end_epoch() {
 }
 
 bool ControlNode::is_election_due() const {
-  if (!voter_.is_voting() ||
+  if (!voter_.is_voting() || context_.self.is_tiebreaker() ||
       context_.get_running_time() < next_election_time_) {
     return false;
   }

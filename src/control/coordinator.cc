@@ -15,6 +15,7 @@
 #include "control/version_switch.h"
 #include "membership/disk_replacement.h"
 #include "placement/placement.h"
+#include "placement/zones.h"
 #include "sources/hold_registrar.h"
 
 namespace twinwarp {
@@ -221,9 +222,12 @@ void Coordinator::drain_node(const pb::DrainRequest& request,
   } else {
     drained.erase(request.node());
   }
-  const std::size_t remaining_count =
-      configuration_.members_size() - drained.size();
-  if (remaining_count < context_.get_replica_count()) {
+  const std::size_t remaining_count = std::ranges::count_if(
+      configuration_.members(), [&](const pb::Member& member) {
+        return !drained.contains(member.index()) && !member.is_tiebreaker() &&
+               !is_declared_lost(proposer_.get_state(), member.index());
+      });
+  if (request.is_drained() && remaining_count < context_.get_replica_count()) {
     return reply(absl::FailedPreconditionError(fmt::format(
         "draining node {} would leave {} nodes for {} copies of each LP",
         request.node(), remaining_count, context_.get_replica_count())));
@@ -265,6 +269,15 @@ void Coordinator::declare_lost(const pb::DeclareLostRequest& request,
                         });
 }
 
+// No recovery reads a node that the last epoch has done without.
+bool Coordinator::may_declare_lost(std::set<NodeIndex> nodes) const {
+  const pb::Configuration& activated = proposer_.get_state().configuration();
+  nodes.merge(get_lost_nodes());
+  std::erase_if(
+      nodes, [&](NodeIndex node) { return !is_participant(activated, node); });
+  return is_within_fault_model(create_zone_map(activated), nodes);
+}
+
 void Coordinator::write_declaration(const pb::DeclareLostRequest& request,
                                     Callback<pb::LostNode> reply) {
   const NodeIndex node = request.node();
@@ -279,6 +292,12 @@ void Coordinator::write_declaration(const pb::DeclareLostRequest& request,
       context_.clock.get_monotonic_time() >= request.deadline()) {
     return reply(absl::AbortedError(fmt::format(
         "the declaration for node {} was delayed for too long", node)));
+  }
+  if (!is_declared && !may_declare_lost({node})) {
+    return reply(absl::FailedPreconditionError(
+        fmt::format("node {} cannot be declared lost in addition to nodes "
+                    "[{}]; the limit is two nodes, or one zone",
+                    node, fmt::join(get_lost_nodes(), ", "))));
   }
   auto done = [lost, reply = std::move(reply)] { reply(lost); };
   if (is_declared) return proposer_.confirm_leadership(std::move(done));
@@ -308,10 +327,14 @@ void Coordinator::handle_report(const pb::Report& report) {
       {report.awaited_nodes().begin(), report.awaited_nodes().end()}};
   std::ranges::sort(cause.awaited_nodes);
   if (!cause.awaited_nodes.empty()) {
-    cause.description = fmt::format(
-        "recovery waits for nodes [{}]; start them, or run `twinwarp cluster "
-        "declare-lost`; {}",
-        fmt::join(cause.awaited_nodes, ", "), cause.description);
+    cause.description =
+        fmt::format("recovery waits for nodes [{}]; start them, {}; {}",
+                    fmt::join(cause.awaited_nodes, ", "),
+                    may_declare_lost({cause.awaited_nodes.begin(),
+                                      cause.awaited_nodes.end()})
+                        ? "or run `twinwarp cluster declare-lost`"
+                        : "because at most two nodes or one zone may be lost",
+                    cause.description);
   }
   // Replicas are read through any route, so no coordinator could do better.
   block_epoch(std::move(cause), false);

@@ -116,6 +116,7 @@ class Coordinator {
   void supervise_commit();
   void record_backup(const pb::SettingsChange& change,
                      Callback<pb::Settings> reply);
+  bool may_declare_lost(std::set<NodeIndex> nodes) const;
   void write_declaration(const pb::DeclareLostRequest& request,
                          Callback<pb::LostNode> reply);
   void free_disk_space();

@@ -8,6 +8,7 @@
 #include "control/retention_change.h"
 #include "control/settings_change.h"
 #include "placement/placement.h"
+#include "placement/zones.h"
 
 namespace twinwarp {
 
@@ -32,6 +33,8 @@ pb::ClusterStatus Coordinator::get_status() const {
     *status.mutable_catch_up() = *catch_up;
   }
   const bool are_sources_current = holds_.add_status(status);
+  const bool has_zones = !create_zone_map(status.configuration()).empty();
+  if (has_zones) status.set_zone_risk("the cluster is recovering from a fault");
   if (!driver_ || !driver_->get_report()) {
     // Whoever waits for 0 before stopping a node must keep waiting.
     status.set_missing_segment_count(context_.model.lp_count);
@@ -59,6 +62,8 @@ pb::ClusterStatus Coordinator::get_status() const {
     status.add_warnings(*warning);
   }
   add_warnings(status);
+  if (has_zones && !membership_.has_suspects(configuration_.epoch()))
+    status.set_zone_risk(describe_zone_risk(status));
 
   bool is_healthy = are_sources_current && !driver_->is_stalled() &&
                     !membership_.has_suspects(configuration_.epoch()) &&

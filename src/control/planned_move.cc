@@ -18,6 +18,7 @@ PlannedMove::PlannedMove(const NodeContext& context, const Proposer& proposer,
   const pb::Configuration& current = proposer.get_state().configuration();
   pb::Configuration next;
   next.mutable_members()->Add(members_.begin(), members_.end());
+  *next.mutable_voters() = current.voters();
   place_lps(current, drained_nodes, context.model.lp_count,
             context.get_replica_count(), next);
   std::map<NodeIndex, pb::PrefetchRequest> requests;

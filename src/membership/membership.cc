@@ -21,7 +21,6 @@ constexpr Duration kCrashLoopWindow = kSecond;
 constexpr Duration kInitialRelief = 15 * kSecond;
 constexpr Duration kReliefLimit = 4 * kMinute;
 constexpr Duration kLongSuspension = 3 * kSecond;
-constexpr std::size_t kMaxFaultCount = 2;
 // The most nodes that broken links exclude at a time.
 constexpr std::size_t kMaxCoverSize = 4;
 // An evicted node sends no reports, so its last one counts for this long.
@@ -99,6 +98,7 @@ void Membership::send_probes(bool is_blocked) {
                             node.report.suspects().end());
     }
   }
+  if (check_start_time_) check_suspected_zones();
   const Time now = context_.get_running_time();
   for (const auto& [index, node] : nodes_) {
     const bool is_checked = check_start_time_ && !node.is_evicted &&
@@ -119,7 +119,7 @@ void Membership::send_probes(bool is_blocked) {
 bool Membership::is_health_check_finished() const {
   TWINWARP_CHECK(check_start_time_.has_value());
   const Time start_time = *check_start_time_;
-  std::size_t absent_count = 0;
+  std::set<NodeIndex> absent_nodes;
   for (const NodeIndex index : checked_nodes_) {
     const auto node = nodes_.find(index);
     if (node == nodes_.end() || node->second.is_evicted ||
@@ -127,14 +127,16 @@ bool Membership::is_health_check_finished() const {
       continue;
     }
     if (node->second.probe_failure_time < start_time) return false;
-    absent_count += node->second.is_drained ? 0 : 1;
+    if (!node->second.is_drained) absent_nodes.insert(index);
   }
   // More absences than the fault model allows usually mean that nodes are still
   // starting, or that this node's own connections are stale. After a long
   // suspension, each connection that a peer has abandoned can fail a probe.
   const bool has_resumed = context_.tasks.get_max_input_age() > kLongSuspension;
   const bool waits_for_absent =
-      absent_count > (is_cold_start() || has_resumed ? 0 : kMaxFaultCount);
+      is_cold_start() || has_resumed
+          ? !absent_nodes.empty()
+          : !is_within_fault_model(get_zones(), absent_nodes);
   return !waits_for_absent ||
          context_.get_running_time() - std::max(start_time, arrival_time_) >=
              get_absence_timeout();
@@ -267,9 +269,11 @@ void Membership::relieve_node(NodeIndex node) {
 bool Membership::is_coordinator_cut_off() const {
   const NodeIndex self = context_.get_index();
   std::vector<NodePair> links = list_broken_links();
+  // If the link between two zones fails, their voters would resign in turn.
+  const std::set<NodeIndex> unreachable_zone = find_unreachable_zone();
   for (const auto& [index, node] : nodes_) {
     // Once could be a node that is slow, or that has just started.
-    if (node.relay_only_count >= 2)
+    if (node.relay_only_count >= 2 && !unreachable_zone.contains(index))
       links.emplace_back(std::minmax(self, index));
   }
   const auto find_cover = [&](bool may_include_self) {
@@ -371,6 +375,70 @@ void Membership::check_silent_nodes() {
   }
 }
 
+// Nobody reports a node whose observers have failed with it, and each such node
+// would cost another recovery.
+void Membership::check_suspected_zones() {
+  std::set<NodeIndex> suspects;
+  for (const auto& [index, time] : silences_.get_ping_times())
+    suspects.insert(index);
+  for (const auto& [index, node] : nodes_) {
+    if (is_recent(node.report_time))
+      suspects.insert(node.report.suspects().begin(),
+                      node.report.suspects().end());
+  }
+  const auto is_suspected = [&](NodeIndex index) {
+    return suspects.contains(index);
+  };
+  for (const auto& [name, nodes] : get_zones()) {
+    if (std::ranges::count_if(nodes, is_suspected) > 1)
+      checked_nodes_.insert(nodes.begin(), nodes.end());
+  }
+}
+
+ZoneMap Membership::get_zones() const {
+  ZoneMap zones;
+  for (const auto& [index, node] : nodes_) {
+    if (!node.member.zone().empty()) zones[node.member.zone()].insert(index);
+  }
+  return zones;
+}
+
+std::set<NodeIndex> Membership::find_unreachable_zone() const {
+  for (const auto& [name, nodes] : get_zones()) {
+    if (nodes.size() > 1 &&
+        std::ranges::all_of(nodes,
+                            std::bind_front(&Membership::is_absent, this)))
+      return nodes;
+  }
+  return {};
+}
+
+std::set<NodeIndex> Membership::find_covering_zone(
+    const std::vector<NodePair>& links) const {
+  std::set<NodeIndex> best;
+  std::size_t best_cost = SIZE_MAX;
+  for (const auto& zone : get_zones()) {
+    const std::set<NodeIndex>& nodes = zone.second;
+    std::size_t cost = 0;
+    for (const NodeIndex index : nodes) cost += get_eviction_cost(index);
+    if (cost < best_cost && !nodes.contains(context_.get_index()) &&
+        std::ranges::all_of(links, [&nodes](const NodePair& link) {
+          return nodes.contains(link.first) || nodes.contains(link.second);
+        })) {
+      best = nodes;
+      best_cost = cost;
+    }
+  }
+  return best;
+}
+
+bool Membership::is_absent(NodeIndex index) const {
+  const Node& node = nodes_.at(index);
+  return node.is_evicted ? !can_join(node, true)
+                         : checked_nodes_.contains(index) &&
+                               node.probe_failure_time > node.probe_time;
+}
+
 void Membership::send_probe(NodeIndex index) {
   nodes_[index].has_probe = true;
   // Many probes at once, on new connections, take longer than one.
@@ -409,15 +477,9 @@ void Membership::send_probe(NodeIndex index) {
 }
 
 void Membership::send_relayed_probes() {
-  const auto is_absent = [this](const auto& entry) {
-    const Node& node = entry.second;
-    return node.is_evicted ? !can_join(node, true)
-                           : checked_nodes_.contains(entry.first) &&
-                                 node.probe_failure_time > node.probe_time;
-  };
   const auto unusable_count =
       std::ranges::count_if(nodes_, [&](const auto& entry) {
-        return entry.second.is_evicted || is_absent(entry);
+        return entry.second.is_evicted || is_absent(entry.first);
       });
   const Time now = context_.get_running_time();
   const Duration timeout = context_.get_failure_timeout();
@@ -425,7 +487,7 @@ void Membership::send_relayed_probes() {
     const NodeIndex index = entry.first;
     Node& node = entry.second;
     // With one node left out, no other coordinator could do better.
-    if (unusable_count < 2 || !is_absent(entry)) {
+    if (unusable_count < 2 || !is_absent(index)) {
       node.relay_only_count = 0;
       continue;
     }
@@ -576,6 +638,7 @@ std::set<NodeIndex> Membership::choose_cut_off_nodes(
     if (auto cover = find_vertex_cover(links, kMaxCoverSize, get_cost)) {
       return std::move(cover->nodes);
     }
+    if (auto zone = find_covering_zone(links); !zone.empty()) return zone;
   }
 }
 
@@ -641,9 +704,11 @@ std::map<NodeIndex, pb::Member::State> Membership::choose_states(
   std::uint32_t active_count = 0;
   for (const auto& [index, node] : nodes_) {
     pb::Member::State& state = states[index];
+    const pb::Member& member =
+        joining.contains(index) ? node.probed : node.member;
     if (node.is_evicted && !joining.contains(index)) {
       state = pb::Member::EVICTED;
-    } else if (drained.contains(index)) {
+    } else if (drained.contains(index) || member.is_tiebreaker()) {
       state = pb::Member::DRAINED;
     } else if (node.relief.end_time > now) {
       state = pb::Member::RELIEVED;
@@ -652,13 +717,15 @@ std::map<NodeIndex, pb::Member::State> Membership::choose_states(
       ++active_count;
     }
   }
-  // Nodes without LPs are the reserve: drained ones first, then relieved and
-  // degraded ones, and last those that are to set their data aside.
-  std::vector<std::tuple<bool, bool, bool, NodeIndex>> reserve;
+  // Nodes without LPs are the reserve: drained ones first, then relieved ones,
+  // the tiebreaker, degraded ones, and last those that are to set their data
+  // aside.
+  std::vector<std::tuple<bool, bool, bool, bool, NodeIndex>> reserve;
   for (const auto& [index, state] : states) {
     if (state == pb::Member::DRAINED || state == pb::Member::RELIEVED) {
       reserve.emplace_back(lost_nodes_.contains(index),
                            is_degraded(nodes_.at(index)),
+                           nodes_.at(index).member.is_tiebreaker(),
                            state == pb::Member::RELIEVED, index);
     }
   }

@@ -12,6 +12,7 @@
 #include "membership/link_monitor.h"
 #include "membership/quarantine.h"
 #include "membership/silence_prober.h"
+#include "placement/zones.h"
 
 namespace twinwarp {
 
@@ -109,6 +110,14 @@ class Membership {
   void record_join(const pb::Member& member);
   void adopt_configuration(const pb::Configuration& configuration);
   void check_silent_nodes();
+  void check_suspected_zones();
+  ZoneMap get_zones() const;
+  // Returns the nodes of a zone of which none answers this node directly.
+  std::set<NodeIndex> find_unreachable_zone() const;
+  // Returns the cheapest zone whose eviction removes all `links`, if any.
+  std::set<NodeIndex> find_covering_zone(
+      const std::vector<NodePair>& links) const;
+  bool is_absent(NodeIndex index) const;
   void send_probe(NodeIndex index);
   void send_relayed_probes();
   bool is_recent(Time time) const;

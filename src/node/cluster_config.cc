@@ -8,6 +8,7 @@
 #include <set>
 #include <thread>
 
+#include "absl/strings/ascii.h"
 #include "absl/strings/str_replace.h"
 #include "api/ingest/admission.h"
 #include "base/files.h"
@@ -193,6 +194,14 @@ NodeConfig read_node(FieldReader reader, const std::string& data_directory,
   }
 
   node.data_directory = reader.read_string("data_dir").value_or(data_directory);
+  node.zone = reader.read_string("zone").value_or("");
+  if (node.zone.size() > 64 ||
+      absl::StripAsciiWhitespace(node.zone) != node.zone ||
+      std::ranges::any_of(node.zone, absl::ascii_iscntrl)) {
+    reader.reject_field("zone",
+                        "must have at most 64 bytes, no control character and "
+                        "no space at either end");
+  }
   reader.reject_unknown_fields();
   return node;
 }
@@ -230,6 +239,12 @@ void read_fault_switches(FieldReader& reader, ClusterConfig& config) {
 Duration get_setting(const pb::Settings& settings, const SettingField& field) {
   return pb::Settings::GetReflection()->GetInt64(settings,
                                                  get_descriptor(field));
+}
+
+std::vector<std::string> ClusterConfig::list_zones() const {
+  std::vector<std::string> zones(nodes.size());
+  std::ranges::transform(nodes, zones.begin(), &NodeConfig::zone);
+  return zones;
 }
 
 bool is_changeable(const SettingField& field) {

@@ -61,6 +61,8 @@ struct NodeConfig {
   std::string listen_host;
   std::string http_listen_host;
   std::filesystem::path data_directory;
+  // Empty if the node is its own zone.
+  std::string zone;
 };
 
 // Fault injection: each live event of `lp` takes `event_time` longer. It only
@@ -71,6 +73,9 @@ struct SlowLp {
 };
 
 struct ClusterConfig {
+  // By node index.
+  std::vector<std::string> list_zones() const;
+
   // Read only by `cluster init`, which stores them in the genesis.
   std::filesystem::path plant_file;
   std::uint64_t seed = 1;

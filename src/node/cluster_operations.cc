@@ -324,9 +324,34 @@ absl::StatusOr<nlohmann::json> change_cluster_settings(
   return response;
 }
 
+absl::StatusOr<ZoneMap> fetch_zones(HttpClient& client) {
+  TWINWARP_ASSIGN_OR_RETURN(const json node,
+                            client.request_json("GET", "/v1/node"));
+  return node.value("zones", ZoneMap());
+}
+
+void print_zone_loss(const json& status) {
+  const json zone_loss = status.value("zone_loss", json());
+  if (zone_loss.is_null()) return;
+  if (zone_loss.at("survivable") == true)
+    return fmt::print("the loss of any one zone is survivable\n");
+  fmt::print("warning: the loss of a zone is not survivable: {}\n",
+             zone_loss.at("reason").get<std::string>());
+}
+
 absl::Status declare_nodes_lost(HttpClient& client,
                                 const std::vector<NodeIndex>& nodes,
                                 Duration timeout) {
+  const std::set<NodeIndex> distinct_nodes(nodes.begin(), nodes.end());
+  if (distinct_nodes.size() > kMaxFaultCount) {
+    TWINWARP_ASSIGN_OR_RETURN(const ZoneMap zones, fetch_zones(client));
+    if (!is_within_fault_model(zones, distinct_nodes)) {
+      return absl::InvalidArgumentError(
+          fmt::format("nodes [{}] cannot be declared lost; the limit is two "
+                      "nodes, or one zone",
+                      fmt::join(distinct_nodes, ", ")));
+    }
+  }
   // The register may need all of the declarations before it can record one.
   const std::uint64_t command_id = generate_random_id();
   return retry_until_available(

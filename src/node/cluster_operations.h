@@ -5,6 +5,7 @@
 
 #include "client/http_client.h"
 #include "node/cluster_config.h"
+#include "placement/zones.h"
 #include "transport/network.h"
 
 // What operators do to a cluster over HTTP. Every call blocks.
@@ -54,5 +55,11 @@ absl::Status declare_nodes_lost(HttpClient& client,
 // Sends `change` to PATCH /v1/settings, and returns the response.
 absl::StatusOr<nlohmann::json> change_cluster_settings(
     HttpClient& client, const nlohmann::json& change, Duration timeout);
+
+// From the configuration file of the node, which needs no quorum.
+absl::StatusOr<ZoneMap> fetch_zones(HttpClient& client);
+
+// Prints the line for "zone_loss" of `status`, if the cluster has zones.
+void print_zone_loss(const nlohmann::json& status);
 
 }  // namespace twinwarp

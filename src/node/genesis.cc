@@ -10,10 +10,17 @@
 #include "node/allocator.h"
 #include "node/secrets.h"
 #include "node/slow_plant_model.h"
+#include "placement/zones.h"
 #include "plant/definition/event_rate.h"
 #include "plant/file/plant_file.h"
 
 namespace twinwarp {
+
+void set_initial_nodes(const ClusterConfig& config, pb::Genesis& genesis) {
+  genesis.set_node_count(config.nodes.size());
+  const std::set<NodeIndex> voters = choose_voters(config.list_zones());
+  genesis.mutable_voters()->Assign(voters.begin(), voters.end());
+}
 
 absl::StatusOr<pb::Genesis> create_genesis(const ClusterConfig& config,
                                            std::string_view plant_text) {
@@ -33,7 +40,7 @@ absl::StatusOr<pb::Genesis> create_genesis(const ClusterConfig& config,
                              kMillisecond -
                          config.initial_downtime);
   genesis.set_has_spread_segments(true);
-  genesis.set_node_count(config.nodes.size());
+  set_initial_nodes(config, genesis);
   *genesis.mutable_settings() = config.settings;
   return genesis;
 }

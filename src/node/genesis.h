@@ -8,6 +8,9 @@
 // A genesis's definition is the compressed result of plant::pin_plant.
 namespace twinwarp {
 
+// Sets the node count and the voters of a new cluster.
+void set_initial_nodes(const ClusterConfig& config, pb::Genesis& genesis);
+
 // Returns the genesis of a new cluster that starts now.
 absl::StatusOr<pb::Genesis> create_genesis(const ClusterConfig& config,
                                            std::string_view plant_text);

@@ -7,6 +7,7 @@
 #include "node/genesis.h"
 #include "node/restore.h"
 #include "node/secrets.h"
+#include "placement/zones.h"
 
 namespace twinwarp {
 namespace {
@@ -23,13 +24,55 @@ constexpr const char* kPendingDataDirectory = "pending-data";
 // How long `cluster up` waits for the remaining nodes once commit advances.
 constexpr Duration kJoinTimeout = 10 * kSecond;
 
+absl::StatusOr<std::vector<std::string>> assign_zones(
+    const LocalClusterOptions& options, std::size_t node_count) {
+  if (options.zone_count > node_count) {
+    return absl::InvalidArgumentError(
+        fmt::format("--zones={} must not exceed --nodes={}", options.zone_count,
+                    node_count));
+  }
+  if (options.has_tiebreaker && options.zone_count != 2)
+    return absl::InvalidArgumentError("--tiebreaker requires --zones=2");
+  std::vector<std::string> zones(node_count, "tiebreaker");
+  if (options.has_tiebreaker) --node_count;
+  for (std::size_t node = 0; node < node_count; ++node)
+    zones[node] =
+        fmt::format("zone-{}", node * options.zone_count / node_count);
+  return zones;
+}
+
+absl::Status set_zones(LocalNodes& nodes,
+                       const std::vector<std::string>& zones) {
+  json document = nodes.get_document();
+  for (const NodeIndex node : nodes.list_nodes()) {
+    if (!zones[node].empty()) document["nodes"][node]["zone"] = zones[node];
+  }
+  return nodes.set_config(std::move(document), 0);
+}
+
+// Skips the zone of the tiebreaker.
+std::string find_smallest_zone(const std::vector<std::string>& names) {
+  ZoneMap zones = create_zone_map(names);
+  if (const auto tiebreaker = find_tiebreaker(names))
+    zones.erase(names[*tiebreaker]);
+  if (zones.empty()) return "";
+  return std::ranges::min_element(
+             zones, {}, [](const auto& zone) { return zone.second.size(); })
+      ->first;
+}
+
 absl::Status create_config(LocalNodes& nodes, json document,
                            const LocalClusterOptions& options) {
   document.update({{"format", kConfigFormat},
                    {"data_dir", "data/node-{index}"},
                    {"scenario_threads", 1U}});
   document.merge_patch(options.config_changes);
-  return nodes.set_config(std::move(document), options.node_count.value_or(5));
+  const std::size_t node_count = options.node_count.value_or(5);
+  TWINWARP_RETURN_IF_ERROR(nodes.set_config(std::move(document), node_count));
+  if (options.zone_count == 0) return absl::OkStatus();
+  TWINWARP_ASSIGN_OR_RETURN(const auto zones,
+                            assign_zones(options, node_count));
+  return set_zones(nodes, zones);
 }
 
 absl::Status restore_cluster(LocalNodes& nodes,
@@ -136,6 +179,15 @@ absl::Status prepare_restart(LocalNodes& nodes,
   if (options.node_count.value_or(stored.nodes.size()) != stored.nodes.size()) {
     return reject_option(fmt::format("--nodes={}", *options.node_count),
                          fmt::format("has {} nodes", stored.nodes.size()));
+  }
+  if (options.zone_count != 0) {
+    TWINWARP_ASSIGN_OR_RETURN(const auto zones,
+                              assign_zones(options, stored.nodes.size()));
+    if (zones != stored.list_zones()) {
+      return reject_option(
+          fmt::format("--zones={}", options.zone_count),
+          "has other zones; edit nodes[].zone in its node-config.json");
+    }
   }
   json document = nodes.get_document();
   document.merge_patch(options.config_changes);
@@ -277,12 +329,16 @@ absl::Status start_local_cluster(LocalNodes& nodes,
   return absl::OkStatus();
 }
 
-absl::Status add_local_node(LocalNodes& nodes, Duration timeout) {
+absl::Status add_local_node(LocalNodes& nodes, std::string zone,
+                            Duration timeout) {
   const NodeIndex node = nodes.get_config().nodes.size();
   if (node == 1) {
     return absl::FailedPreconditionError("a one-node cluster cannot grow");
   }
+  std::vector<std::string> zones = nodes.get_config().list_zones();
+  zones.push_back(zone.empty() ? find_smallest_zone(zones) : std::move(zone));
   TWINWARP_RETURN_IF_ERROR(nodes.set_config(nodes.get_document(), node + 1));
+  TWINWARP_RETURN_IF_ERROR(set_zones(nodes, zones));
   return start_and_join(nodes, node, timeout);
 }
 

@@ -182,6 +182,7 @@ absl::Status LocalNodes::write_process_list() const {
     const NodeConfig& config = config_.nodes[node];
     nodes.push_back({{"index", node},
                      {"url", config.url},
+                     {"zone", config.zone.empty() ? json() : json(config.zone)},
                      {"peer_port", config.address.port},
                      {"process_group", process_group},
                      {"data_dir", config.data_directory.string()}});

@@ -13,6 +13,7 @@
 #include "node/credentials.h"
 #include "node/genesis.h"
 #include "node/secrets.h"
+#include "placement/zones.h"
 #include "plant/model/plant_model.h"
 
 namespace twinwarp {
@@ -84,6 +85,8 @@ absl::Status NodeIncarnation::start(DiskStorage::EarlierLayout earlier_layout) {
           .incarnation = incarnation_,
           .address = format_host_port(config_.nodes[index_].address),
           .url = config_.nodes[index_].url,
+          .zone = config_.nodes[index_].zone,
+          .is_tiebreaker = find_tiebreaker(config_.list_zones()) == index_,
           .memory_budget_bytes = config_.memory_budget_bytes,
           .has_unbounded_optimism = config_.has_unbounded_optimism,
           .model_loader = {std::bind_front(load_node_model, config_.slow_lp),

@@ -46,9 +46,9 @@ class NodeProcess {
     TWINWARP_ASSIGN_OR_RETURN(
         const FileDescriptor lock,
         lock_directory(data_directory_, kDataLockTimeoutMs));
-    add_operator_routes(api_server_.get_router(), index_, [this] {
-      return incarnation_ ? &incarnation_->get_twin() : nullptr;
-    });
+    add_operator_routes(
+        api_server_.get_router(), index_, create_zone_map(config_.list_zones()),
+        [this] { return incarnation_ ? &incarnation_->get_twin() : nullptr; });
     api_server_.add_metric_source(
         [this](MetricWriter& writer) { add_metrics(writer); });
     TWINWARP_RETURN_IF_ERROR(api_server_.start());

@@ -140,7 +140,7 @@ absl::Status declare_lost(TwinNode& twin, const HttpRequest& request,
 
 }  // namespace
 
-void add_operator_routes(Router& router, NodeIndex index,
+void add_operator_routes(Router& router, NodeIndex index, const ZoneMap& zones,
                          const std::function<TwinNode*()>& find_twin) {
   const auto bind_twin = [&](auto handler) -> HttpHandler {
     return
@@ -157,9 +157,11 @@ void add_operator_routes(Router& router, NodeIndex index,
        .pattern = "/v1/node",
        .role = Role::kAny,
        .confirmation = Confirmation::kNone,
-       .handler = bind_twin([index](TwinNode& twin, const HttpRequest&,
-                                    const Responder& responder) {
-         responder.send_json(describe_node(index, twin.get_service()));
+       .handler = bind_twin([index, zones](TwinNode& twin, const HttpRequest&,
+                                           const Responder& responder) {
+         nlohmann::json body = describe_node(index, twin.get_service());
+         if (!zones.empty()) body["zones"] = zones;
+         responder.send_json(body);
          return absl::OkStatus();
        })});
   router.add_route({.method = "POST",

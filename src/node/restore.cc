@@ -17,9 +17,11 @@
 #include "model/live_plant.h"
 #include "node/backup.h"
 #include "node/backup_reader.h"
+#include "node/genesis.h"
 #include "node/late_backup.h"
 #include "node/secrets.h"
 #include "placement/placement.h"
+#include "placement/zones.h"
 #include "plant/model/plant_model.h"
 #include "replication/replica_store.h"
 #include "storage/disk_storage.h"
@@ -111,13 +113,13 @@ pb::Genesis create_restored_genesis(const BackupArchive& archive, Time time,
   genesis.mutable_switches()->erase(
       genesis.switches().begin() + find_version(genesis, time),
       genesis.switches().end());
-  genesis.set_node_count(config.nodes.size());
+  set_initial_nodes(config, genesis);
   *genesis.mutable_settings() = settings;
   // The order in which a map is serialized differs between processes.
   genesis.mutable_settings()->clear_source_max_holds();
   const std::string hash = compute_sha256(fmt::format(
-      "{} {} {} {}", time, label, fmt::join(archive.drained_addresses, " "),
-      genesis.SerializeAsString()));
+      "{} {} {} {} {}", time, label, fmt::join(config.list_zones(), "\n"),
+      fmt::join(archive.drained_addresses, " "), genesis.SerializeAsString()));
   genesis.set_cluster_id(std::stoull(hash.substr(0, 16), nullptr, 16) | 1);
   *genesis.mutable_settings()->mutable_source_max_holds() =
       settings.source_max_holds();
@@ -131,14 +133,22 @@ pb::ControlState create_control_state(const ClusterConfig& config,
   pb::ControlState state;
   pb::Configuration& configuration = *state.mutable_configuration();
   configuration.set_epoch(kRestoredEpoch);
+  const std::vector<std::string> zones = config.list_zones();
+  for (const NodeIndex voter : choose_voters(zones))
+    configuration.add_voters(voter);
+  const std::optional<NodeIndex> tiebreaker = find_tiebreaker(zones);
+  const std::size_t candidate_count = zones.size() - (tiebreaker ? 1 : 0);
   for (NodeIndex node = 0; node < config.nodes.size(); ++node) {
     pb::Member& member = *configuration.add_members();
     member.set_index(node);
     member.set_address(format_host_port(config.nodes[node].address));
     member.set_url(config.nodes[node].url);
+    member.set_zone(zones[node]);
+    member.set_is_tiebreaker(node == tiebreaker);
+    if (node == tiebreaker) member.set_state(pb::Member::DRAINED);
     // The entry of a removed node stays in the configuration file.
     if (std::ranges::count(archive.drained_addresses, member.address()) > 0 &&
-        config.nodes.size() - drained_nodes.size() > replica_count) {
+        candidate_count - drained_nodes.size() > replica_count) {
       member.set_state(pb::Member::DRAINED);
       drained_nodes.insert(node);
       state.add_drained_nodes(node);

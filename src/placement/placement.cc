@@ -6,6 +6,8 @@
 
 #include "base/check.h"
 #include "cluster/voter_set.h"
+#include "placement/placement_policy.h"
+#include "placement/zones.h"
 
 namespace twinwarp {
 namespace {
@@ -68,6 +70,58 @@ std::vector<NodeIndex> assign_homes(const pb::Configuration& previous,
   }
   TWINWARP_CHECK(next == displaced.end());
   return homes;
+}
+
+// The first two replicas share the simulation work of an absent home node.
+void assign_primaries(std::vector<ReplicaGroup>& groups) {
+  std::map<NodeIndex, LpIndex> primary_counts;
+  for (const ReplicaGroup& group : groups) ++primary_counts[group.home];
+  for (auto& [home, nodes, pinned_count] : groups) {
+    if (nodes[0] == home) continue;
+    if (primary_counts[nodes[1]] < primary_counts[nodes[0]])
+      std::swap(nodes[0], nodes[1]);
+    ++primary_counts[nodes[0]];
+  }
+}
+
+// Completes next.lps, given their homes. The home backups ignore evictions, so
+// a node that returns gets the LPs whose history it has.
+void place_in_zones(const pb::Configuration& previous,
+                    const std::vector<NodeIndex>& candidates,
+                    const std::vector<NodeIndex>& active,
+                    std::uint32_t replica_count, pb::Configuration& next) {
+  std::vector<ReplicaGroup> groups;
+  for (const pb::LpPlacement& placement : next.lps())
+    groups.push_back({placement.home(), {placement.home()}, 1});
+  for (int lp = 0; lp < previous.lps_size(); ++lp) {
+    const pb::LpPlacement& placement = previous.lps(lp);
+    std::vector<NodeIndex>& nodes = groups[lp].nodes;
+    std::ranges::copy(placement.home_backups(), std::back_inserter(nodes));
+    nodes.push_back(placement.home());
+    std::ranges::copy(placement.replicas(), std::back_inserter(nodes));
+  }
+  PlacementPolicy home_policy(next, candidates, replica_count);
+  // Two zones are worth an overload, unless most of one is merely absent.
+  const std::size_t zone_limit =
+      std::min(home_policy.find_zone_limit(), kMaxFaultCount);
+  home_policy.select_replicas(zone_limit, groups);
+
+  for (int lp = 0; lp < next.lps_size(); ++lp) {
+    std::vector<NodeIndex>& nodes = groups[lp].nodes;
+    next.mutable_lps(lp)->mutable_home_backups()->Assign(nodes.begin() + 1,
+                                                         nodes.end());
+    groups[lp].pinned_count = nodes.size();
+    if (!previous.lps().empty())
+      std::ranges::copy(previous.lps(lp).replicas(), std::back_inserter(nodes));
+  }
+  PlacementPolicy policy(next, active, replica_count);
+  policy.select_replicas(std::max(zone_limit, policy.find_zone_limit()),
+                         groups);
+  assign_primaries(groups);
+  for (int lp = 0; lp < next.lps_size(); ++lp) {
+    next.mutable_lps(lp)->mutable_replicas()->Assign(groups[lp].nodes.begin(),
+                                                     groups[lp].nodes.end());
+  }
 }
 
 // In breadth-first order.
@@ -164,7 +218,7 @@ void place_lps(const pb::Configuration& previous,
                std::uint32_t replica_count, pb::Configuration& next) {
   std::vector<NodeIndex> candidates;
   for (const pb::Member& member : next.members()) {
-    if (!drained_nodes.contains(member.index())) {
+    if (!drained_nodes.contains(member.index()) && !member.is_tiebreaker()) {
       candidates.push_back(member.index());
     }
   }
@@ -174,6 +228,10 @@ void place_lps(const pb::Configuration& previous,
   TWINWARP_CHECK(active.size() >= replica_count && next.lps().empty());
   const std::vector<NodeIndex> homes =
       assign_homes(previous, candidates, lp_count);
+  if (!create_zone_map(next).empty()) {
+    for (const NodeIndex home : homes) next.add_lps()->set_home(home);
+    return place_in_zones(previous, candidates, active, replica_count, next);
+  }
   for (LpIndex lp = 0; lp < lp_count; ++lp) {
     pb::LpPlacement& placement = *next.add_lps();
     placement.set_home(homes[lp]);
@@ -192,6 +250,15 @@ void place_lps(const pb::Configuration& previous,
 
 std::vector<NodeIndex> list_ring_neighbors(
     const pb::Configuration& configuration, NodeIndex node, std::size_t count) {
+  if (!create_zone_map(configuration).empty()) {
+    std::set<NodeIndex> partners;
+    for (const LpIndex lp : list_replica_lps(configuration, node)) {
+      const auto& replicas = get_replicas(configuration, lp);
+      partners.insert(replicas.begin(), replicas.end());
+    }
+    partners.erase(node);
+    return {partners.begin(), partners.end()};
+  }
   std::vector<NodeIndex> nodes =
       list_ring_nodes(configuration, configuration.lps_size());
   std::erase(nodes, node);

@@ -40,14 +40,14 @@ std::vector<LpIndex> list_replica_lps(const pb::Configuration& configuration,
 // were added or drained. Its replicas are the first `replica_count` active
 // nodes from its home onward, so a node has few replica partners and a failure
 // moves only the LPs that it affects. The control nodes of a large cluster get
-// no LPs of a large plant.
+// no LPs of a large plant. With zones, PlacementPolicy selects the replicas.
 // Requires: at least `replica_count` active members.
 void place_lps(const pb::Configuration& previous,
                const std::set<NodeIndex>& drained_nodes, LpIndex lp_count,
                std::uint32_t replica_count, pb::Configuration& next);
 
 // Returns the `count` active nodes on each side of `node`, in the order of
-// replicas.
+// replicas. With zones, returns the nodes that share an LP with it.
 std::vector<NodeIndex> list_ring_neighbors(
     const pb::Configuration& configuration, NodeIndex node, std::size_t count);
 

@@ -18,4 +18,8 @@ if(TWINWARP_BUILD_TESTS)
     set_tests_properties(simulator.seeds_from_${first_seed}
                          PROPERTIES LABELS simulator)
   endforeach()
+  math(EXPR zone_seed_count "${group_size} / 2")
+  add_test(NAME simulator.zone_seeds
+           COMMAND twinwarp_simulator_main --zones --count ${zone_seed_count})
+  set_tests_properties(simulator.zone_seeds PROPERTIES LABELS simulator)
 endif()

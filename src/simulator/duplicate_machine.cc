@@ -10,10 +10,10 @@ namespace {
 // Returns two control nodes and about half of the others, without `node`.
 std::set<NodeIndex> draw_former_peers(FaultContext& context, NodeIndex node) {
   const NodeIndex node_count = context.cluster.get_node_count();
-  const NodeIndex voter_count = get_voter_count(node_count);
   std::set<NodeIndex> peers = {node};
-  while (peers.size() < 3) peers.insert(context.random.draw_index(voter_count));
-  for (NodeIndex peer = voter_count; peer < node_count; ++peer) {
+  while (peers.size() < 3) peers.insert(context.cluster.draw_voter());
+  for (NodeIndex peer = 0; peer < node_count; ++peer) {
+    if (context.cluster.get_voters().contains_node(peer)) continue;
     if (context.random.draw_one_in(2)) peers.insert(peer);
   }
   peers.erase(node);

@@ -91,7 +91,7 @@ bool is_machine_repaired(const SimulatedCluster& cluster, NodeIndex node,
          std::ranges::count(status.lost_nodes(), node) == 0 &&
          member != members.end() && member->state() != pb::Member::EVICTED &&
          member->incarnation() == cluster.get_machine(node).get_incarnation() &&
-         (node >= get_voter_count(cluster.get_node_count()) ||
+         (!cluster.get_voters().contains_node(node) ||
           std::count(status.voters().begin(), status.voters().end(), node) > 0);
 }
 

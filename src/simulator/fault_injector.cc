@@ -129,7 +129,7 @@ NodeIndex FaultInjector::draw_target() {
     case 0:
       return configuration.coordinator();
     case 1:
-      return random_.draw_index(get_voter_count(cluster_.get_node_count()));
+      return cluster_.draw_voter();
     case 2:
       // Always the same LP, so that several of its replicas fail.
       return random_.draw_element(configuration.lps(0).replicas());

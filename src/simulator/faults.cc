@@ -204,8 +204,7 @@ FaultEnd begin_cut_from_coordinator(FaultContext& context, NodeIndex node) {
 // Cuts `node` and a control node off together, so that they form a minority.
 FaultEnd begin_pair_isolation(FaultContext& context, NodeIndex node) {
   const NodeIndex partner =
-      context.budget.begin_fault(context.random.draw_index(
-          get_voter_count(context.cluster.get_node_count())));
+      context.budget.begin_fault(context.cluster.draw_voter());
   context.cluster.get_environment().write_trace(
       TraceLevel::kFaults, "node {} is isolated with it", partner);
   const FaultEnd end =

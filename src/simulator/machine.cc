@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "base/clock.h"
+#include "placement/zones.h"
 #include "simulator/history_functions.h"
 #include "simulator/metered_model.h"
 
@@ -123,12 +124,17 @@ class Machine::Incarnation : public Clock, public NetworkHandler {
   }
 
   TwinNodeOptions create_options() {
+    const std::vector<std::string>& zones = machine_.context_.parameters.zones;
+    const bool has_zone =
+        !zones.empty() && !machine_.context_.parameters.adopts_zones;
     return {
         .index = machine_.index_,
         .node_count = machine_.listed_node_count_,
         .incarnation = id_,
         .address = fmt::format("node{}:1", machine_.index_),
         .url = fmt::format("http://node{}:2", machine_.index_),
+        .zone = has_zone ? zones[machine_.index_ % zones.size()] : "",
+        .is_tiebreaker = has_zone && find_tiebreaker(zones) == machine_.index_,
         .memory_budget_bytes = machine_.context_.parameters.memory_budget_bytes,
         .model_loader = {std::bind_front(&Incarnation::load_model, this),
                          std::bind_front(&Incarnation::run_in_background, this),

@@ -1,5 +1,6 @@
 #include "simulator/parameters.h"
 
+#include <algorithm>
 #include <array>
 
 #include "cluster/settings.h"
@@ -99,15 +100,35 @@ Parameters draw_parameters(std::uint32_t node_count, Random& random) {
   return parameters;
 }
 
+Parameters draw_zone_parameters(std::uint32_t node_count, Random& random) {
+  if (node_count == 0)
+    node_count = random.draw_choice<std::uint32_t>({5, 6, 7, 9, 9, 12, 16});
+  Parameters parameters = draw_parameters(node_count, random);
+  std::vector<std::string>& zones = parameters.zones;
+  zones = {"a", "a", "b", "b", "c"};
+  const bool has_tiebreaker = random.draw_one_in(2);
+  while (zones.size() < node_count) {
+    zones.emplace_back(has_tiebreaker ? random.draw_choice({"a", "b"})
+                                      : random.draw_choice({"a", "b", "c"}));
+  }
+  // Adoption leaves the votes with the first five nodes.
+  parameters.adopts_zones = random.draw_one_in(5);
+  if (parameters.adopts_zones) return parameters;
+  random.shuffle_elements(zones);
+  if (random.draw_one_in(2)) std::ranges::sort(zones);
+  return parameters;
+}
+
 std::string format_parameters(const Parameters& parameters) {
   return fmt::format(
-      "profile={} node_count={} lp_count={} settings={{{}}} "
+      "profile={} node_count={} zones=[{}] lp_count={} settings={{{}}} "
       "memory_budget_bytes={} max_latency={} max_bulk_latency={} "
       "connection_timeout={} tick_interval={} max_scheduling_delay={} "
       "max_sync_duration={} max_clock_skew={}",
       kProfileNames.at(static_cast<std::size_t>(parameters.profile)),
-      parameters.node_count, parameters.lp_count,
-      parameters.settings.ShortDebugString(), parameters.memory_budget_bytes,
+      parameters.node_count, fmt::join(parameters.zones, ""),
+      parameters.lp_count, parameters.settings.ShortDebugString(),
+      parameters.memory_budget_bytes,
       format_duration(parameters.network.max_latency),
       format_duration(parameters.network.max_bulk_latency),
       format_duration(parameters.network.connection_timeout),

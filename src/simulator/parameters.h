@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <string>
+#include <vector>
 
 #include "cluster/cluster.pb.h"
 #include "simulator/random.h"
@@ -38,6 +39,10 @@ struct Parameters {
 
   Profile profile = Profile::kFaultModel;
   std::uint32_t node_count = 5;
+  // Of the initial nodes; empty without zones.
+  std::vector<std::string> zones;
+  // The nodes start without zones, and get them in a rolling restart.
+  bool adopts_zones = false;
   std::uint32_t lp_count = 5;
   // The plant model instead of the token model.
   bool uses_plant = false;
@@ -67,6 +72,9 @@ struct Parameters {
 
 // `node_count` 0 means a random count.
 Parameters draw_parameters(std::uint32_t node_count, Random& random);
+
+// Draws three zones of any sizes, or two and a tiebreaker.
+Parameters draw_zone_parameters(std::uint32_t node_count, Random& random);
 
 std::string format_parameters(const Parameters& parameters);
 

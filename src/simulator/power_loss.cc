@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <memory>
-#include <numeric>
 #include <set>
 
 #include "cluster/settings.h"
@@ -28,8 +27,8 @@ class PowerLoss : public std::enable_shared_from_this<PowerLoss> {
         cluster_.find_newest_configuration();
     const bool targets_register =
         configuration.lps().empty() || random_.draw_one_in(2);
-    std::vector<NodeIndex> nodes(get_voter_count(cluster_.get_node_count()));
-    std::iota(nodes.begin(), nodes.end(), 0);
+    std::vector<NodeIndex> nodes(cluster_.get_voters().begin(),
+                                 cluster_.get_voters().end());
     if (!targets_register) {
       const pb::LpPlacement lp = random_.draw_element(configuration.lps());
       nodes.assign(lp.replicas().begin(), lp.replicas().end());
@@ -102,8 +101,7 @@ class PowerLoss : public std::enable_shared_from_this<PowerLoss> {
     if (has_late_switch) delay_links(max_late_duration);
     for (int count = random_.draw_choice({0, 0, 0, 0, 1, 2}); count > 0;
          --count) {
-      const NodeIndex node =
-          random_.draw_index(get_voter_count(cluster_.get_node_count()));
+      const NodeIndex node = cluster_.draw_voter();
       schedule_return(context_, random_.draw_uniform(0, max_late_duration),
                       begin_clock_step(context_, node));
     }

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "cluster/settings.h"
+#include "placement/zones.h"
 
 namespace twinwarp::simulator {
 
@@ -29,8 +30,13 @@ void SimulatedCluster::create_cluster() {
   genesis.set_start_time(kSimulationStart);
   genesis.set_node_count(get_node_count());
   *genesis.mutable_settings() = get_parameters().settings;
+  if (!get_parameters().zones.empty()) {
+    for (const NodeIndex voter : choose_voters(get_parameters().zones))
+      genesis.add_voters(voter);
+  }
+  voters_ = VoterSet(genesis);
 
-  for (NodeIndex node = 0; node < get_voter_count(get_node_count()); ++node) {
+  for (const NodeIndex node : voters_) {
     const auto outcome = std::make_shared<std::optional<absl::Status>>();
     Machine& machine = get_machine(node);
     machine.get_process()->post_task(kClientStream, [&, outcome] {

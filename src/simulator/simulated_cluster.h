@@ -50,6 +50,11 @@ class SimulatedCluster {
   NodeIndex get_node_count() const { return machines_.size(); }
   Machine& get_machine(NodeIndex node) const { return *machines_[node]; }
   NodeIndex draw_node() const;
+  const VoterSet& get_voters() const { return voters_; }
+  NodeIndex draw_voter() const {
+    return voters_.get_node(
+        get_environment().get_random().draw_index(voters_.size()));
+  }
 
   // Returns the newest configuration that any node has known during a call.
   const pb::Configuration& find_newest_configuration();
@@ -120,6 +125,7 @@ class SimulatedCluster {
   // Runs `task` outside the process if the node has no service.
   void run_on_node(NodeIndex node, std::function<void(const Machine&)> task);
 
+  VoterSet voters_{kMaxVoterCount};
   SimulatedNetwork network_;
   ModelVersion installed_version_;
   WriteObserver write_observer_;

@@ -8,6 +8,7 @@
 
 #include "cluster/settings.h"
 #include "placement/placement.h"
+#include "placement/zones.h"
 #include "simulator/abandoned_request.h"
 #include "simulator/copy_checker.h"
 #include "simulator/data_loss.h"
@@ -20,6 +21,7 @@
 #include "simulator/segment_archive.h"
 #include "simulator/settings_changer.h"
 #include "simulator/writers.h"
+#include "simulator/zone_loss.h"
 
 namespace twinwarp::simulator {
 namespace {
@@ -36,7 +38,9 @@ class Simulation {
   explicit Simulation(const SimulationOptions& options)
       : environment_(options.seed, options.trace_level),
         random_(environment_.get_random()),
-        parameters_(draw_parameters(options.node_count, random_)),
+        parameters_(options.has_zones
+                        ? draw_zone_parameters(options.node_count, random_)
+                        : draw_parameters(options.node_count, random_)),
         model_(parameters_.uses_plant
                    ? create_plant_model(parameters_.lp_count, random_,
                                         parameters_.applies_revisions)
@@ -75,6 +79,8 @@ class Simulation {
       revision_applier_.start_actions(
           random_.draw_log_uniform(100 * kMillisecond, kSecond));
     }
+    if (parameters_.adopts_zones) run_zone_adoption();
+    run_zone_loss();
     if (parameters_.profile == Profile::kFaultModel ||
         parameters_.profile == Profile::kIntactDisks) {
       if (parameters_.profile == Profile::kFaultModel &&
@@ -89,6 +95,7 @@ class Simulation {
         }
       }
       run_with_faults();
+      run_zone_loss();
     } else if (parameters_.profile == Profile::kDrains) {
       run_with_drains();
     } else if (parameters_.profile == Profile::kOverload) {
@@ -171,6 +178,53 @@ class Simulation {
          !std::ranges::all_of(newest.epoch_ends(), is_expected))) {
       report_stall("an epoch ended without a fault or a switch");
     }
+  }
+
+  void run_zone_adoption() {
+    begin_phase("zone adoption");
+    parameters_.adopts_zones = false;
+    for (NodeIndex node = 0; node < cluster_.get_node_count(); ++node) {
+      cluster_.get_machine(node).begin_outage(Machine::StopMode::kKill);
+      environment_.run_for(random_.draw_log_uniform(kMillisecond, kSecond));
+      cluster_.get_machine(node).end_outage();
+      wait_for_repair();
+    }
+  }
+
+  void run_zone_loss() {
+    if (parameters_.zones.empty()) return;
+    begin_phase("zone loss");
+    copy_disks(injector_.get_context());
+    wait_for_commit(environment_.get_time());
+    bool is_survivable = false;
+    wait_for_status("the loss of a zone did not become survivable",
+                    [&](const pb::ClusterStatus& status) {
+                      is_survivable =
+                          status.has_zone_risk() && status.zone_risk().empty();
+                      // Drains may leave only one zone.
+                      return is_survivable || status.drained_nodes_size() > 1;
+                    });
+    if (!is_survivable) return;
+    const Time loss_time = environment_.get_time();
+    const ZoneLoss loss = begin_zone_loss(injector_.get_context());
+    wait_for_commit(loss_time + 100 * kMillisecond);
+    // Earlier faults may have lengthened the timeouts.
+    if (const Duration lag = environment_.get_time() - loss_time;
+        lag > kMaxHealthyLag && !loss.is_partial &&
+        injector_.get_fault_count() == 0) {
+      report_stall("a zone loss took the commit lag to " +
+                   format_duration(lag));
+    }
+    environment_.run_for(random_.draw_index(2 * kSecond));
+    wait_for_commit(environment_.get_time());
+    if (const NodeIndex node =
+            cluster_.find_newest_configuration().coordinator();
+        node == find_tiebreaker(parameters_.zones)) {
+      throw Violation("the tiebreaker, node {}, is the coordinator", node);
+    }
+    loss.end();
+    injector_.wait_for_late_machines();
+    wait_for_repair();
   }
 
   void run_with_drains() {

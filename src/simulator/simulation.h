@@ -11,6 +11,8 @@ struct SimulationOptions {
   // 0 selects a random count from 5 to 12 and a random Profile.
   std::uint32_t node_count = 0;
   TraceLevel trace_level = TraceLevel::kNone;
+  // Gives the nodes zones, and loses zones before and after the other faults.
+  bool has_zones = false;
 };
 
 // What a simulation exercised. Trivially copyable.

@@ -31,6 +31,8 @@ int main(int argc, char** argv) {
   app.add_option("--nodes", options.simulation.node_count,
                  "The number of nodes; by default from 5 to 12")
       ->check(CLI::Range(5, 10'000));
+  app.add_flag("--zones", options.simulation.has_zones,
+               "Give the nodes zones, and also lose whole zones");
   std::string trace_level;
   app.add_option("--trace", trace_level, "Print a trace at this level")
       ->check(CLI::IsMember(trace_levels));

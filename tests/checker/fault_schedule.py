@@ -7,7 +7,7 @@ import time
 
 from checker.record import Recorder
 from harness.compound_faults import COMPOUND_FAULTS
-from harness.faults import FAULTS, WHOLE_CLUSTER_FAULTS, select_victims
+from harness.faults import FAULTS, WHOLE_CLUSTER_FAULTS, select_victims, select_zone
 from harness.faulty_cluster import FaultyCluster
 
 ALL_FAULTS = FAULTS | COMPOUND_FAULTS
@@ -27,7 +27,8 @@ def inject_faults(
     """Runs passes over `names` until `duration` seconds have elapsed.
 
     Each trial faults two nodes, or all. The second node's fault is drawn at
-    random, and half the time begins during the recovery from the first.
+    random, and half the time begins during the recovery from the first. With
+    zones, a trial faults all nodes of one zone instead of two nodes.
     """
     generator = random.Random(seed)
     node_faults = [x for x in names if x in FAULTS.keys() - WHOLE_CLUSTER_FAULTS]
@@ -36,7 +37,9 @@ def inject_faults(
         for name in generator.sample(names, len(names)):
             time.sleep(generator.uniform(0.5, 2))
             steps = [(name, cluster.indices)]
-            if name in node_faults:
+            if name in node_faults and cluster.nodes[0].get("zone"):
+                steps = [(name, select_zone(cluster, generator))]
+            elif name in node_faults:
                 first, second = select_victims(cluster, generator)
                 steps = [(name, [first]), (generator.choice(node_faults), [second])]
             _run_trial(cluster, recorder, steps, generator)

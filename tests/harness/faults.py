@@ -265,3 +265,11 @@ def select_victims(cluster: FaultyCluster, generator: random.Random) -> list[int
         return generator.sample(generator.choice(replica_sets), 2)
     replica_set = generator.choice(shared_sets or [cluster.indices])
     return [coordinator, generator.choice([x for x in replica_set if x != coordinator])]
+
+
+def select_zone(cluster: FaultyCluster, generator: random.Random) -> list[int]:
+    """Returns the nodes of one zone; often that of the coordinator."""
+    coordinator = cluster.get_status()["coordinator"]
+    candidates = [coordinator, generator.choice(cluster.indices)]
+    zone = cluster.nodes[generator.choice(candidates)]["zone"]
+    return [node["index"] for node in cluster.nodes if node["zone"] == zone]

@@ -105,16 +105,17 @@ def find_failed_test(tree: Path, mutation: Mutation) -> Failure | None:
 
 
 def find_failed_seed(
-    tree: Path, mutation: Mutation, seed_count: int, job_count: int
+    tree: Path, mutation: Mutation, seed_count: int, job_count: int, *flags: str
 ) -> Failure | None:
-    command = [SIMULATOR, f"--count={seed_count}", f"--jobs={job_count}"]
+    program = [SIMULATOR, *flags]
+    command = [*program, f"--count={seed_count}", f"--jobs={job_count}"]
     command += ["--max-failures=1", f"--cpu-limit={CPU_LIMIT_SECONDS}"]
     output = run_program(tree, mutation, command).stdout
     failures = re.findall(r"^seed (\d+) failed: (.*)", output, re.MULTILINE)
     if not failures:
         return None
     seed, message = min(failures, key=lambda failure: int(failure[0]))
-    return Failure(f"seed {seed}: {message[:100]}", [SIMULATOR, f"--seed={seed}"])
+    return Failure(f"seed {seed}: {message[:100]}", [*program, f"--seed={seed}"])
 
 
 def report_outcome(tree: Path, mutation: Mutation, failure: Failure | None) -> bool:
@@ -165,12 +166,14 @@ def main() -> int:
             with ThreadPoolExecutor(options.jobs) as executor:
                 trees = [tree] * len(selected)
                 failed_tests = list(executor.map(find_failed_test, trees, selected))
+        limits = (options.count, options.jobs)
         outcomes = [
             report_outcome(
                 tree,
                 mutation,
                 failed_test
-                or find_failed_seed(tree, mutation, options.count, options.jobs),
+                or find_failed_seed(tree, mutation, *limits)
+                or find_failed_seed(tree, mutation, *limits, "--zones"),
             )
             for mutation, failed_test in zip(selected, failed_tests)
         ]

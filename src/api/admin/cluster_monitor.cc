@@ -114,6 +114,10 @@ void ClusterMonitor::write_cluster_metrics(MetricWriter& writer) const {
                    status_->healthy());
   writer.add_gauge("cluster_voters", "Control nodes that vote.",
                    status_->voters_size());
+  writer.add_gauge("cluster_zone_risk",
+                   "1 if the cluster has zones, and would not survive the loss "
+                   "of each one now.",
+                   !status_->zone_risk().empty());
   writer.add_gauge("cluster_warnings", "Warnings in the cluster status.",
                    status_->warnings_size());
   writer.add_gauge("cluster_failed_objects",
@@ -139,7 +143,7 @@ void ClusterMonitor::write_cluster_metrics(MetricWriter& writer) const {
     writer.add_gauge("cluster_nodes", "Nodes by state.",
                      std::count_if(members.begin(), members.end(),
                                    [&](const pb::Member& member) {
-                                     return member.state() == state;
+                                     return get_reported_state(member) == state;
                                    }),
                      {{"state", get_state_name(state)}});
   }

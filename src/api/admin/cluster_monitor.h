@@ -7,6 +7,13 @@
 
 namespace twinwarp {
 
+// No operator has drained the tiebreaker, although it has no LPs.
+inline pb::Member::State get_reported_state(const pb::Member& member) {
+  return member.is_tiebreaker() && member.state() == pb::Member::DRAINED
+             ? pb::Member::ACTIVE
+             : member.state();
+}
+
 // Caches what a metrics scrape must not wait for. Only the
 // coordinator polls, and only it exports the cluster-wide metrics.
 class ClusterMonitor {

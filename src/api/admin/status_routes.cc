@@ -10,6 +10,7 @@
 #include "api/node_calls.h"
 #include "api/routes.h"
 #include "cluster/version_history.h"
+#include "placement/zones.h"
 #include "plant/kpi/disagreement.h"
 
 namespace twinwarp {
@@ -20,7 +21,7 @@ using nlohmann::json;
 json describe_member(const pb::Member& member) {
   return {{"index", member.index()},
           {"url", member.url()},
-          {"state", get_state_name(member.state())}};
+          {"state", get_state_name(get_reported_state(member))}};
 }
 
 json describe_nodes(const pb::ClusterStatus& status) {
@@ -38,6 +39,8 @@ json describe_nodes(const pb::ClusterStatus& status) {
                                member.index()) > 0;
     node["drained"] =
         std::ranges::count(status.drained_nodes(), member.index()) > 0;
+    node["zone"] = member.zone().empty() ? json() : json(member.zone());
+    node["tiebreaker"] = member.is_tiebreaker();
     node["primary_count"] = primary_counts[member.index()];
     node["replica_count"] = replica_counts[member.index()];
   }
@@ -74,6 +77,15 @@ json describe_catch_up(const pb::ClusterStatus& status) {
                                     : json()}};
 }
 
+json describe_zone_loss(const pb::ClusterStatus& status) {
+  if (create_zone_map(status.configuration()).empty()) return nullptr;
+  const std::string risk = status.confirmed()
+                               ? status.zone_risk()
+                               : "the coordinator does not answer";
+  return {{"survivable", risk.empty()},
+          {"reason", risk.empty() ? json() : json(risk)}};
+}
+
 json describe_cluster(const pb::ClusterStatus& status) {
   const pb::Configuration& configuration = status.configuration();
   json lps = json::array();
@@ -92,6 +104,7 @@ json describe_cluster(const pb::ClusterStatus& status) {
           {"catch_up", describe_catch_up(status)},
           {"flow_limit", describe_flow(status.flow_limit())},
           {"voters", status.voters()},
+          {"zone_loss", describe_zone_loss(status)},
           {"awaited_nodes", status.awaited_nodes()},
           {"lost_nodes", status.lost_nodes()},
           // The coordinator sets flow_limit once it has a report of the epoch.

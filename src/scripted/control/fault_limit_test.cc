@@ -32,5 +32,36 @@ TEST_F(FaultLimitTest, DrainedNodesWithFullDisksPreventNoRelief) {
   EXPECT_TRUE(write_reading(0, 7));
 }
 
+using LostNodeLimitTest = ClusterFixture;
+
+TEST_F(LostNodeLimitTest, DrainCheckDoesNotCountALostNode) {
+  start_cluster().stop_nodes({4});
+  ASSERT_TRUE(wait_for_commit(0));
+  ASSERT_TRUE(declare_lost(0, 4).ok());
+  ASSERT_TRUE(set_drained(3, true).ok());
+  EXPECT_EQ(set_drained(2, true),
+            absl::FailedPreconditionError(
+                "draining node 2 would leave 2 nodes for 3 copies of each LP"));
+}
+
+TEST_F(LostNodeLimitTest, ThirdDeclarationIsNeitherAdvisedNorAccepted) {
+  ScriptedCluster& cluster = start_cluster({.node_count = 9});
+  cluster.stop_nodes({5, 6, 7});
+  cluster.run_for(20 * kSecond);
+  EXPECT_THAT(read_status(0).holding_commit(),
+              testing::HasSubstr("[5, 6, 7]; start them, because at most two"));
+  const auto declare_until_decided = [this](NodeIndex node) {
+    absl::Status status = declare_lost(0, node);
+    for (int count = 0; count < 10 && absl::IsUnavailable(status); ++count)
+      status = declare_lost(0, node);
+    return status.code();
+  };
+  EXPECT_EQ(declare_until_decided(5), absl::StatusCode::kOk);
+  EXPECT_EQ(declare_until_decided(6), absl::StatusCode::kOk);
+  EXPECT_EQ(declare_until_decided(7), absl::StatusCode::kFailedPrecondition);
+  cluster.start_nodes({7});
+  EXPECT_TRUE(wait_for_commit(0));
+}
+
 }  // namespace
 }  // namespace twinwarp::scripted

@@ -69,6 +69,14 @@ def test_guarantees_hold_after_downtime_and_live_damage(tmp_path):
     assert_guarantees_hold(tmp_path, ["downtime", "live-damage"], *options)
 
 
+@requires_virtual_devices
+@pytest.mark.parametrize("layout", ["--zones=3", "--zones=2 --tiebreaker"])
+def test_guarantees_hold_when_zones_are_lost(tmp_path, layout):
+    options = ("--seed=8", "--nodes=9", "--feed-rate=1000")
+    options += (f"--cluster-options={layout} --segment-duration=3s",)
+    assert_guarantees_hold(tmp_path, ["partition", "pause", "wipe"], *options)
+
+
 @pytest.mark.idle_cores
 def test_healthy_lag_stays_low_with_what_ifs_and_queries(tmp_path):
     options = ("--seed=7", "--duration=15", "--feed-rate=1000")

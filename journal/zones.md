@@ -1,0 +1,40 @@
+# Zones
+
+## Problem
+
+Machines are listed room by room. An LP's replicas had consecutive indexes, and the voters were nodes 0 to 4.
+On 24 nodes, a cut of the first eight stopped commit, and the destruction of the second eight lost history.
+
+## Voters
+
+The genesis names them, and they never change. A running cluster moves a vote by replacing its machine, which the
+register already supported. Joint configurations would avoid that step, but need a new protocol and model.
+The choice is the first nodes by index with at most two in a zone. A round robin over the zones would change with
+appended entries, and a restore could then choose a node that was removed.
+
+A crash vector lists its voters. The first version converted its lookups but not its merge, which counted from 0. Every
+test without zones passed, and 12 of the first 20 simulator seeds with zones crashed.
+
+## Placement
+
+| Option | Verdict |
+|---|---|
+| One ring in which the zones alternate | Not built. While half a zone is absent, its next node gets all of that half's replicas. An added node shifts the ring, and with it many replicas. |
+| Always three zones | Not built. With 36, 36 and 8 nodes, each of the 8 would hold 50 of 1,200 replicas, against an average of 15. |
+| Keep the previous replicas, and balance them | Not built. A node that restarts would get other LPs, and copy their whole history. |
+| **Keep home backups in the configuration, and substitute for absent ones** | Chosen |
+
+Both levels use `PlacementPolicy`: keep the eligible nodes, complete the group along the ring, and move replicas to nodes with fewer.
+The limit for one zone is the lowest that keeps every node within 5/3 of the average, which is what disks are sized for.
+Home backups span two zones at any cost.
+
+With 400 LPs on 80 nodes, no node has more than 16 replicas in five layouts. After the loss of 27 nodes, exactly their 400
+replicas move, and no survivor has more than 23. A drain or a join moves at most 30.
+
+## The tiebreaker
+
+It is the only node outside two zones. An explicit field would be one more thing to forget, and the small machine would then get a full share.
+
+## Detection
+
+More than two absent nodes used to mean that machines were still starting, so a recovery waited for `grace_period`. One zone no longer does.

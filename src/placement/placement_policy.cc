@@ -1,0 +1,129 @@
+#include "placement/placement_policy.h"
+
+#include <algorithm>
+#include <map>
+#include <utility>
+
+#include "placement/zones.h"
+
+namespace twinwarp {
+
+PlacementPolicy::PlacementPolicy(const pb::Configuration& configuration,
+                                 std::span<const NodeIndex> nodes,
+                                 std::size_t replica_count)
+    : replica_count_(replica_count),
+      nodes_(configuration.members().rbegin()->index() + 1),
+      ring_(nodes.begin(), nodes.end()) {
+  for (NodeIndex node = 0; node < nodes_.size(); ++node) {
+    nodes_[node] = {node, node / static_cast<double>(nodes_.size())};
+  }
+  for (const auto& [name, members] : create_zone_map(configuration)) {
+    double rank = 0;
+    for (const NodeIndex node : members) {
+      nodes_[node] = {*members.begin(),
+                      rank++ / static_cast<double>(members.size())};
+    }
+  }
+  for (const NodeIndex node : nodes) nodes_[node].is_eligible = true;
+  std::ranges::sort(ring_, {}, [this](NodeIndex node) {
+    return std::pair(nodes_[node].ring_position, node);
+  });
+}
+
+std::size_t PlacementPolicy::find_zone_limit() const {
+  std::map<NodeIndex, std::size_t> zone_sizes;
+  for (const NodeIndex node : ring_) ++zone_sizes[nodes_[node].zone];
+  // With one group for each node, a node is sized for this many replicas.
+  const std::size_t node_capacity = replica_count_ + kMaxFaultCount;
+  for (std::size_t limit = 1; limit < replica_count_; ++limit) {
+    std::size_t capacity = 0;
+    for (const auto& [zone, size] : zone_sizes)
+      capacity += std::min(limit * ring_.size(), node_capacity * size);
+    if (capacity >= replica_count_ * ring_.size()) return limit;
+  }
+  return replica_count_;
+}
+
+void PlacementPolicy::select_replicas(std::size_t zone_limit,
+                                      std::span<ReplicaGroup> groups) {
+  for (Node& node : nodes_) node.replica_count = 0;
+  for (ReplicaGroup& group : groups) complete_group(group, zone_limit);
+  for (bool has_moved = true; std::exchange(has_moved, false);) {
+    for (ReplicaGroup& group : groups)
+      has_moved |= balance_group(group, zone_limit);
+  }
+}
+
+bool PlacementPolicy::can_place_node(std::span<const NodeIndex> nodes,
+                                     std::size_t index, NodeIndex node,
+                                     std::size_t zone_limit) const {
+  std::size_t zone_count = 0;
+  for (std::size_t other = 0; other < nodes.size(); ++other) {
+    if (nodes[other] == node) return false;
+    if (other != index && nodes_[nodes[other]].zone == nodes_[node].zone)
+      ++zone_count;
+  }
+  return nodes_[node].is_eligible && zone_count < zone_limit;
+}
+
+std::size_t PlacementPolicy::find_ring_index(NodeIndex node) const {
+  return std::ranges::partition_point(
+             ring_,
+             [&](NodeIndex other) {
+               return std::pair(nodes_[other].ring_position, other) <
+                      std::pair(nodes_[node].ring_position, node);
+             }) -
+         ring_.begin();
+}
+
+// The groups of one home get the same nodes, so a node has few partners.
+void PlacementPolicy::complete_group(ReplicaGroup& group,
+                                     std::size_t zone_limit) {
+  std::vector<NodeIndex> selected;
+  const auto add_node = [&](NodeIndex node, std::size_t limit) {
+    if (selected.size() < replica_count_ &&
+        can_place_node(selected, selected.size(), node, limit)) {
+      selected.push_back(node);
+      ++nodes_[node].replica_count;
+    }
+  };
+  std::size_t pinned_count = 0;
+  for (std::size_t index = 0; index < group.nodes.size(); ++index) {
+    add_node(group.nodes[index], zone_limit);
+    if (index < group.pinned_count) pinned_count = selected.size();
+  }
+  const std::size_t first = find_ring_index(group.home);
+  for (const std::size_t limit : {zone_limit, replica_count_}) {
+    for (std::size_t offset = 0;
+         offset < ring_.size() && selected.size() < replica_count_; ++offset) {
+      add_node(ring_[(first + offset) % ring_.size()], limit);
+    }
+  }
+  group.nodes = std::move(selected);
+  group.pinned_count = pinned_count;
+}
+
+bool PlacementPolicy::balance_group(ReplicaGroup& group,
+                                    std::size_t zone_limit) {
+  const std::size_t first = find_ring_index(group.home);
+  bool has_moved = false;
+  for (std::size_t index = group.pinned_count; index < group.nodes.size();
+       ++index) {
+    NodeIndex& replica = group.nodes[index];
+    --nodes_[replica].replica_count;
+    for (const auto part :
+         {std::span(ring_).subspan(first), std::span(ring_).first(first)}) {
+      for (const NodeIndex node : part) {
+        if (nodes_[node].replica_count < nodes_[replica].replica_count &&
+            can_place_node(group.nodes, index, node, zone_limit)) {
+          replica = node;
+          has_moved = true;
+        }
+      }
+    }
+    ++nodes_[replica].replica_count;
+  }
+  return has_moved;
+}
+
+}  // namespace twinwarp

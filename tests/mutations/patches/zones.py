@@ -1,0 +1,54 @@
+"""Mutations of the rules for zones."""
+
+from mutations import Mutation
+
+MUTATIONS = [
+    Mutation(
+        "choose_voters_in_one_zone",
+        "placement/zones.cc",
+        "++counts[names[node]] <= kMaxFaultCount",
+        "ORIGINAL || MUTANT",
+    ),
+    Mutation(
+        "place_replicas_in_one_zone",
+        "placement/placement_policy.cc",
+        "zone_count < zone_limit",
+        "(ORIGINAL || MUTANT)",
+    ),
+    Mutation(
+        "wait_for_a_lost_zone",
+        "placement/zones.cc",
+        "std::ranges::includes(zone.second, nodes)",
+        "ORIGINAL && !MUTANT",
+    ),
+    Mutation(
+        "probe_only_reported_nodes_of_a_zone",
+        "membership/membership.cc",
+        "void Membership::check_suspected_zones() {",
+        "ORIGINAL if (MUTANT) return;",
+    ),
+    Mutation(
+        "resign_for_an_unreachable_zone",
+        "membership/membership.cc",
+        "!unreachable_zone.contains(index)",
+        "(ORIGINAL || MUTANT)",
+    ),
+    Mutation(
+        "evict_no_zone_for_broken_links",
+        "membership/membership.cc",
+        "; !zone.empty()",
+        "ORIGINAL && !MUTANT",
+    ),
+    Mutation(
+        "let_the_tiebreaker_coordinate",
+        "control/control_node.cc",
+        "context_.self.is_tiebreaker()",
+        "(ORIGINAL && !MUTANT)",
+    ),
+    Mutation(
+        "declare_any_number_of_nodes_lost",
+        "control/coordinator.cc",
+        "!may_declare_lost({node})",
+        "ORIGINAL && !MUTANT",
+    ),
+]
