@@ -5,6 +5,8 @@
 #include <memory>
 #include <utility>
 
+#include "placement/placement.h"
+
 namespace twinwarp {
 namespace {
 
@@ -77,8 +79,17 @@ SeriesRegistry::SeriesRegistry(const NodeContext& context)
       });
   if (!context.voters.contains_node(context.get_index())) return;
   for (const NodeIndex voter : context.voters) {
-    if (voter != context.get_index()) copy_claims(voter);
+    if (voter == context.get_index()) continue;
+    unread_voters_.push_back(voter);
+    copy_claims(voter);
   }
+}
+
+std::size_t SeriesRegistry::count_unread_voters(
+    const pb::Configuration& configuration) const {
+  return std::ranges::count_if(unread_voters_, [&](NodeIndex voter) {
+    return is_participant(configuration, voter);
+  });
 }
 
 void SeriesRegistry::claim_series(const pb::SeriesClaims& claims,
@@ -196,7 +207,13 @@ void SeriesRegistry::copy_claims(NodeIndex voter) {
         store_.store_claims(page, /*replaces_scope=*/false, [](const auto&) {});
       },
       [this, voter](const absl::Status& status) {
-        if (status.ok()) return;
+        if (status.ok()) {
+          // The reply waits until the pages are durable.
+          return store_.store_claims({}, /*replaces_scope=*/false,
+                                     [this, voter](const auto&) {
+                                       std::erase(unread_voters_, voter);
+                                     });
+        }
         context_.tasks.schedule_timer(kClaimCopyRetryDelay,
                                       [this, voter] { copy_claims(voter); });
       });

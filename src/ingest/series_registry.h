@@ -18,6 +18,9 @@ class SeriesRegistry {
   // As TwinService::list_series_claims.
   void list_claims(const Callback<pb::SeriesClaims>& done);
 
+  // Counts the participants whose claims this voter has yet to copy.
+  std::size_t count_unread_voters(const pb::Configuration& configuration) const;
+
  private:
   using PageHandler = std::function<void(const pb::SeriesClaims&)>;
 
@@ -34,6 +37,7 @@ class SeriesRegistry {
 
   const NodeContext& context_;
   SeriesClaimStore store_;
+  std::vector<NodeIndex> unread_voters_;
   std::uint64_t consecutive_failure_count_ = 0;
 };
 

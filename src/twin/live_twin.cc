@@ -41,6 +41,9 @@ LiveTwin::LiveTwin(const NodeContext& context)
 }
 
 void LiveTwin::tick() {
+  set_missing_record_count(
+      series_registry_.count_unread_voters(state_.view.configuration),
+      ReplicatedTable::kSeriesClaims);
   participant_.tick();
   router_.tick();
   const bool has_pressure = state_.memory.has_heap_pressure();

@@ -58,7 +58,11 @@ struct NodeStatistics {
 };
 
 // What higher layers store on the voters.
-enum class ReplicatedTable : std::uint8_t { kScenarios, kLateArchive };
+enum class ReplicatedTable : std::uint8_t {
+  kScenarios,
+  kLateArchive,
+  kSeriesClaims
+};
 
 // The live twin as seen from any node. All calls and callbacks are on the
 // protocol thread. A callback may run within the call, and runs within 3 s with
