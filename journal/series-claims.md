@@ -34,3 +34,24 @@ A restart used to be the way to give a sensor to a new device. Now a claim carri
 tag map and `ignore_fields`, and a claim with another hash replaces it.
 
 Three of these statements proved wrong or too weak; see [bugs/series_claims_lost](bugs/series_claims_lost.md).
+
+## 60,000 claims
+
+The lines of `examples/telegraf.conf` create a claim for each sensor. Each claim was a file that every read opened. After a start, each node
+confirmed each sensor in two quorum rounds, and each control node reread all claims of four peers.
+
+A control node now keeps its claims in memory, and stores them in pages of 256. It answers a claim that equals a confirmed one without a round,
+and copies a peer's claims only if their digests differ. These three changes were measured only together.
+
+| Sender and build | Highest lag through a restart of all nodes, s | Refused of 1.1 million |
+|---|---|---|
+| Telegraf format, 7ffd00f | 16.6, 15.9, 16.4; the run ended 15 s after the restart | 0 |
+| With those changes | 3.0, 3.2, 3.9 | 0 |
+| Also without a second parse if all claims hold | 2.7, 2.6, 2.8 | 0 |
+| `feed --allowance 500ms` | 2.5, 2.9, 2.4 | 226 to 269 |
+
+The third row ran last, at a load average of 11 to 19. The others alternated, at 20 to 29. docs/performance.md has the commands.
+
+Not built: loading all claims into every node at its start, which would cost 80 listings although Telegraf writes to five nodes. A node that is
+no control node so still needs two rounds for a series that is new to it, but they no longer touch a disk. Pages by hash were rejected because 500 new
+claims would rewrite nearly all of them.
