@@ -10,4 +10,5 @@
   So a pause of about 1 s can still produce such refusals.
 - **Tests.** `tests/end_to_end/connectors/test_feed_faults.py`, `ReadingWriterTest.RoutingFollowsARestoreToALowerEpoch`.
 - **Cost.** The readings of an outage of all nodes are generated after it. Not measured.
-- **Expected failure.** `connectors/paused_feed_sends_removed_sensor.py`. A pause of about 0.6 s gave 104 refusals at 2,000 readings a second.
+- **Fixed since.** A pause of about 0.6 s gave 104 refusals at 2,000 readings a second. For 1 s after a tick that is over 100 ms late,
+  the feed now tolerates no overdue poll. A slow node still adds nothing to the measured lag. See `test_feed_polls_for_revisions_after_a_short_pause`.

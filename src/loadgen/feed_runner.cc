@@ -28,6 +28,8 @@ constexpr const char* kRevisionsTarget = "/v1/plant/revisions";
 constexpr Duration kProgressInterval = 5 * kSecond;
 // A poll for revisions that is less overdue does not delay the readings.
 constexpr Duration kMaxRevisionPollDelay = kSecond;
+// The lead of a revision over the next poll covers a shorter suspension.
+constexpr Duration kMinSuspension = 100 * kMillisecond;
 
 absl::StatusOr<GatewayShard> create_shard(
     const FeedOptions& options, const plant::PlantDefinition& definition) {
@@ -260,10 +262,20 @@ class Feed {
             .add_revision = std::bind_front(&SyntheticPlant::add_switches,
                                             &plant_, std::ref(*sensors_)),
             .reset_revisions = std::bind_front(&Feed::handle_restore, this)});
-    gateways_.set_pause_condition([this] {
-      return revisions_->get_covered_time() <
-             clock_.get_monotonic_time() - kMaxRevisionPollDelay;
-    });
+    gateways_.set_pause_condition([this] { return check_poll_overdue(); });
+  }
+
+  // Called at each tick. A suspended process has sent no poll, so no delay is
+  // tolerated after it resumes.
+  bool check_poll_overdue() {
+    const Time now = clock_.get_monotonic_time();
+    const Duration tick_interval =
+        options_.gateways.flush_interval / (shard_.end - shard_.begin);
+    if (now - std::exchange(tick_time_, now) > tick_interval + kMinSuspension)
+      resume_time_ = now;
+    const bool has_resumed = now - resume_time_ < kMaxRevisionPollDelay;
+    return revisions_->get_covered_time() <
+           now - (has_resumed ? 0 : kMaxRevisionPollDelay);
   }
 
   absl::Status handle_restore(const std::string& body) {
@@ -420,6 +432,9 @@ class Feed {
   std::ofstream record_file_;
   Time start_time_ = 0;
   Time recording_start_time_ = 0;
+  // Monotonic times of the last tick, and of the last one after a suspension.
+  Time tick_time_ = 0;
+  Time resume_time_ = 0;
   std::uint64_t invalid_row_count_ = 0;
   IgnoredCounts ignored_;
   bool is_sending_ = false;

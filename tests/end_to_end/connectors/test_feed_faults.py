@@ -3,6 +3,7 @@
 import json
 import signal
 import subprocess
+import time
 from contextlib import contextmanager
 
 import pytest
@@ -61,6 +62,22 @@ def test_paused_feed_sends_nothing_for_a_removed_sensor(start_cluster):
         feed.send_signal(signal.SIGSTOP)
         cluster.wait_for_commit(remove_sensor(cluster) + 2 * SECOND)
         feed.send_signal(signal.SIGCONT)
+        feed.terminate()
+        report = json.loads(feed.communicate(timeout=120)[0])
+
+    assert "unknown_sensor" not in report["refused_by_code"]
+
+
+def test_feed_polls_for_revisions_after_a_short_pause(start_cluster):
+    cluster = start_cluster(plant=LINE_PLANT, node_count=1)
+    with start_feed(cluster, "--rate=2000") as feed:
+        assert any("feed: sending" in line for line in feed.stderr)
+        cluster.wait_for_commit(time.time_ns())
+        feed.send_signal(signal.SIGSTOP)
+        resume_time = remove_sensor(cluster) + SECOND // 10
+        wait_until(lambda: time.time_ns() > resume_time)
+        feed.send_signal(signal.SIGCONT)
+        cluster.wait_for_commit(time.time_ns())
         feed.terminate()
         report = json.loads(feed.communicate(timeout=120)[0])
 
