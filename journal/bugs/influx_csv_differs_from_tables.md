@@ -12,5 +12,5 @@ Found by the model-run tests of the connectors. 37eeff9 has these bugs.
 
 **Cost**, not measured: a fourth pass over the file, and a map entry for each point with an OEE figure.
 
-**Expected failure.** `connectors/influx_quality_of_other_series_refused.py`. The manual of 37eeff9 lets any row of the file show
-the convention, although that release refused such exports too.
+**Decided.** The 192 of one series says nothing about the 0 of another, which is good in OPC UA and bad in OPC DA. The error names
+`--quality-codes`; see `InfluxMeasurementShowsItsQualityConvention`.

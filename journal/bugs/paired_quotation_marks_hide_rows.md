@@ -18,5 +18,14 @@
   with the reason, so no row is hidden. See `TagMapCommentMayListNumbersButHidesNoRow`.
 - **Left.** Rows that are shorter than the merged one, or are exempt, are not recognized. In a table without timestamps,
   a comment line such as `guns left,middle,right` is an error. `feed` still sends a whole row from inside a cell that the rule refuses.
-- **Expected failure.** `connectors/stray_quotation_marks_hide_row.py`, which also has a closing mark in a footer of one cell, and
-  `connectors/valid_multiline_cell_refused.py`. 37eeff9 reads the valid files of the latter; the rule for the first column added one of them.
+
+## The rule that replaced it
+
+The exemptions hid rows in three tested files, and two valid tag maps were refused. Separators do not show what a line is; the table's parser does.
+A row is now refused if two of its lines satisfy `CsvHeader::is_valid_row`. `has_merged_rows` and the rule for lists of numbers are deleted.
+
+- **Surplus cells do not matter**, since an unquoted comment with a separator would hide the next row.
+- **Every enclosed line is refused.** Reading on after the first line would commit the 99 of a valid note such as `Replaces` / `TIME,99,typo`.
+- **Tag maps need the plant.** Any two words have the syntax of a row, so a node would not start with a comment line such as `tip, gun`.
+  The map loads, and the resolver refuses a tag whose enclosed line names a sensor of the plant, or none.
+- **Cost.** A note that quotes a row of its own table is an error. In a table of links, so is any further line with two cells.

@@ -34,6 +34,11 @@ class ReadingCollector {
 
   bool has_sensor_kind(SensorIndex sensor, plant::SensorKind kind) const;
 
+  // Whether `text` is a timestamp, even if its zone or date order is unknown.
+  bool is_timestamp(std::string_view text) const {
+    return is_calendar_time(text) || parse_csv_time(text, time_format_).ok();
+  }
+
   // Returns the time, or else accounts for `value_count` invalid values.
   std::optional<Time> accept_time(std::size_t column, std::string_view text,
                                   std::size_t value_count = 1);

@@ -44,6 +44,20 @@ TEST(PlantImportTest, SpreadsheetExportEqualsCleanTable) {
             import_json({{"o", kObjects}}));
 }
 
+TEST(PlantImportTest, MultilineCellIsRefusedOnlyIfItEnclosesRows) {
+  const std::string text =
+      "name,type,next,cycle_time,note\nin,source,weld,,\"new\n";
+  EXPECT_EQ(
+      import_json(
+          {{"o",
+            text +
+                "tip,gun,hose,cable,cap\"\nweld,station,out,90s\nout,sink"}}),
+      import_json({{"o", kObjects}}));
+  EXPECT_THAT(
+      list_errors({{"o", text + "weld,station,out,90s\nout,sink\nend\""}}),
+      testing::Contains(HasSubstr("in row 2 encloses")));
+}
+
 TEST(PlantImportTest, UnitsMayBeInTheRowBelowTheHeader) {
   EXPECT_EQ(import_json({{"o",
                           "name,type,next,cycle_time\n,,,[min]\n"

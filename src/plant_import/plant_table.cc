@@ -5,6 +5,9 @@
 #include <algorithm>
 #include <span>
 
+#include "formats/series/field_names.h"
+#include "plant/definition/names.h"
+
 namespace twinwarp {
 namespace {
 
@@ -122,6 +125,7 @@ void PlantTable::match_columns(const TableOptions& options) {
 }
 
 void PlantTable::read_rows(const std::function<void(Row&)>& handle_row) {
+  header_.is_valid_row = std::bind_front(&PlantTable::is_valid_row, this);
   // The second pass meets the same error.
   read_csv_rows(file_->text, header_, [&](const CsvRow& row) {
     for (std::size_t index = 0; index < columns_.size(); ++index) {
@@ -145,6 +149,21 @@ void PlantTable::read_rows(const std::function<void(Row&)>& handle_row) {
   errors_->push_back(
       {.path = file_->path,
        .message = file_->path + ": " + std::string(status.message())});
+}
+
+bool PlantTable::is_valid_row(const CsvRow& row) const {
+  return std::ranges::all_of(
+      get_required_columns(*schema_), [&](const ColumnSchema& column) {
+        const std::size_t index =
+            std::ranges::find(columns_, &column) - columns_.begin();
+        const std::string cell(row.get_cell(index));
+        if (index == columns_.size() || is_blank_cell(cell)) return false;
+        if (column.type != CellType::kKeyword)
+          return convert_cell(cell, column.type, header_.units[index], format_)
+              .ok();
+        return contains_name(plant::kTypeNames, normalize_name(cell)) ||
+               contains_name(plant::kSensorKindNames, normalize_name(cell));
+      });
 }
 
 bool PlantTable::apply_units_row(const CsvRow& row) {

@@ -68,6 +68,8 @@ class PlantTable {
              const TableOptions& options, std::vector<TableError>& errors);
 
   void match_columns(const TableOptions& options);
+  // Whether each required column of `row` has a valid cell.
+  bool is_valid_row(const CsvRow& row) const;
   // Returns whether `row` follows the header and holds only units.
   bool apply_units_row(const CsvRow& row);
   Row convert_row(const CsvRow& row) const;

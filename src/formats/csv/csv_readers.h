@@ -16,7 +16,7 @@ absl::Status read_csv_readings(std::string_view text,
 
 // Reads a table with the columns time, tag and value, or with the time and one
 // column for each tag.
-absl::Status read_historian_csv(std::string_view text, const CsvHeader& header,
+absl::Status read_historian_csv(std::string_view text, CsvHeader header,
                                 ReadingCollector& collector);
 
 // Whether `header` is that of InfluxDB's annotated CSV.

@@ -12,7 +12,6 @@
 
 #include "absl/strings/ascii.h"
 #include "absl/strings/str_replace.h"
-#include "absl/strings/str_split.h"
 
 namespace twinwarp {
 namespace {
@@ -34,66 +33,9 @@ std::string_view consume_csv_line(std::string_view& text) {
   return line;
 }
 
-// Returns a bit mask of the notations of the cells that may be timestamps. The
-// index of a bit is the number of leading digits, such as 4 for ISO 8601.
-std::uint64_t find_timestamp_notations(const std::vector<std::string>& cells) {
-  constexpr std::ptrdiff_t kMinDigitCount = 7;
-  std::uint64_t notations = 0;
-  for (const std::string& cell : cells) {
-    if (std::ranges::count_if(cell, absl::ascii_isdigit) < kMinDigitCount)
-      continue;
-    const auto start = cell.begin() + cell.find_first_not_of(" \t\"");
-    const std::ptrdiff_t digit_count =
-        std::find_if_not(start, cell.end(), absl::ascii_isdigit) - start;
-    // A day or month has up to two digits.
-    notations |= std::uint64_t{1}
-                 << std::clamp<std::ptrdiff_t>(digit_count, 2, 63);
-  }
-  return notations;
-}
-
-// Whether two lines of `row_text` each have the separators of a whole row, as
-// they do if two stray quotation marks enclose the rows between them.
-bool has_merged_rows(std::string_view row_text, char separator,
-                     std::size_t column_count) {
-  const std::size_t quote_index = row_text.find('"');
-  if (quote_index == std::string_view::npos || column_count < 2) return false;
-  // A writer that escapes quotation marks, or quotes both the first cell and
-  // another, leaves no stray one.
-  if (row_text.find("\"\"") != std::string_view::npos) return false;
-  if (quote_index == 0 && std::ranges::count(row_text, '"') > 2) return false;
-  if (row_text.find_first_of("\r\n", quote_index) > row_text.rfind('"'))
-    return false;
-  // A separator before a space is punctuation, unless the row has that style.
-  const std::string_view unquoted_text =
-      row_text.find(separator) < quote_index
-          ? row_text.substr(0, quote_index)
-          : row_text.substr(row_text.rfind('"'));
-  const bool has_padding =
-      unquoted_text.find(std::string{separator, ' '}) != std::string_view::npos;
-  std::size_t row_count = 0;
-  std::size_t timestamped_row_count = 0;
-  std::uint64_t first_notations = 0;
-  bool ends_with_row = false;
-  while (!row_text.empty()) {
-    const std::vector<std::string> cells =
-        absl::StrSplit(std::string(consume_csv_line(row_text)), separator);
-    const std::uint64_t notations = find_timestamp_notations(cells);
-    if (first_notations == 0) first_notations = notations;
-    const std::size_t cell_count =
-        std::ranges::count_if(cells, [&](const std::string& cell) {
-          return has_padding || !cell.starts_with(' ');
-        });
-    ends_with_row = cell_count > 1 || (notations & first_notations) != 0;
-    if (cell_count < column_count) continue;
-    ++row_count;
-    if ((notations & first_notations) != 0) ++timestamped_row_count;
-  }
-  // The closing quotation mark can only be a stray one in another row.
-  if (!ends_with_row) return false;
-  // A cell may hold a table of its own, such as a recipe.
-  return (first_notations != 0 ? timestamped_row_count : row_count) > 1;
-}
+// Returns the first line of `text` as a row without quotation marks, and
+// removes it from `text`.
+CsvRow consume_unquoted_row(std::string_view& text, char separator);
 
 // Collects the callbacks of libcsv into rows.
 struct RowParser {
@@ -109,7 +51,7 @@ struct RowParser {
     const bool is_second_half_of_crlf =
         cells.empty() && terminator == '\n' && self.last_terminator == '\r';
     self.last_terminator = terminator;
-    self.is_stopped = self.is_merged_row();
+    self.is_stopped = self.is_ambiguous_row();
     if (self.is_stopped) return;
     self.remaining_text = self.unparsed_text;
     if (is_second_half_of_crlf) return;
@@ -120,15 +62,25 @@ struct RowParser {
     ++self.row.number;
   }
 
-  bool is_merged_row() const {
+  std::string_view get_row_text() const {
+    return remaining_text.substr(0,
+                                 remaining_text.size() - unparsed_text.size());
+  }
+
+  bool is_ambiguous_row() const {
     if (header == nullptr || row.number <= header->row.number) return false;
-    const std::size_t max_column_count =
-        header->row.column_count == 0 ? SIZE_MAX : header->row.column_count;
-    const bool is_merged = has_merged_rows(
-        remaining_text.substr(0, remaining_text.size() - unparsed_text.size()),
-        header->separator, std::min(row.cells.size(), max_column_count));
-    return is_merged &&
-           !(header->accept_merged_row && header->accept_merged_row(row));
+    std::string_view text = get_row_text();
+    const std::size_t quote_index = text.find('"');
+    if (quote_index == std::string_view::npos ||
+        text.find_first_of("\r\n", quote_index) > text.rfind('"')) {
+      return false;
+    }
+    std::size_t valid_count = 0;
+    while (!text.empty() && valid_count < 2) {
+      if (header->is_valid_row(consume_unquoted_row(text, header->separator)))
+        ++valid_count;
+    }
+    return valid_count == 2;
   }
 
   const std::function<void(CsvRow&)>& handle_row;
@@ -144,13 +96,15 @@ struct RowParser {
 
 struct InvalidRow {
   std::size_t number = 0;
-  std::string_view first_line;
-  // What follows the first line of the row.
+  bool is_ambiguous = false;
+  // All lines of an ambiguous row, or else the first line.
+  std::string_view lines;
+  // What follows `lines`.
   std::string_view next_text;
 };
 
-// Stops after the row `last_number`, or at a row with invalid quoting. Below
-// `header`, that includes quoting that merges rows.
+// Stops after the row `last_number`, at a row with invalid quoting, or at an
+// ambiguous row below `header`.
 std::optional<InvalidRow> parse_rows(
     std::string_view text, char separator, std::size_t last_number,
     const std::function<void(CsvRow&)>& handle_row,
@@ -175,8 +129,19 @@ std::optional<InvalidRow> parse_rows(
   }
   csv_free(&parser);
   if (is_valid && !rows.is_stopped) return std::nullopt;
+  if (rows.is_stopped)
+    return InvalidRow{rows.row.number, true, rows.get_row_text(), text};
   const std::string_view first_line = consume_csv_line(rows.remaining_text);
-  return InvalidRow{rows.row.number, first_line, rows.remaining_text};
+  return InvalidRow{rows.row.number, false, first_line, rows.remaining_text};
+}
+
+CsvRow consume_unquoted_row(std::string_view& text, char separator) {
+  std::string line(consume_csv_line(text));
+  std::erase(line, '"');
+  CsvRow result;
+  parse_rows(line, separator, SIZE_MAX,
+             [&](const CsvRow& row) { result = row; });
+  return result;
 }
 
 // Returns `text` without separators between groups of three digits and with a
@@ -348,21 +313,25 @@ absl::Status read_csv_rows(
   while (const auto invalid_row =
              parse_rows(text, header.separator, SIZE_MAX, select_row,
                         first_number, &header)) {
-    std::string message = fmt::format(
-        "row {}: a quotation mark is not closed, is inside an unquoted cell, "
-        "or encloses lines that have the separators of whole rows",
-        invalid_row->number);
-    if (!handle_invalid_row) return absl::InvalidArgumentError(message);
-    InvalidCsvRow result{std::move(message)};
-    std::string line(invalid_row->first_line);
-    std::erase(line, '"');
-    parse_rows(
-        line, header.separator, SIZE_MAX,
-        [&](const CsvRow& row) { result.unquoted_row = row; },
-        invalid_row->number);
-    handle_invalid_row(result);
+    const std::string reason =
+        invalid_row->is_ambiguous
+            ? fmt::format(
+                  "in row {} encloses lines that are valid rows; remove it, or "
+                  "the line breaks in its cell",
+                  invalid_row->number)
+            : "is not closed, or is inside an unquoted cell";
+    first_number = invalid_row->number;
+    for (std::string_view lines = invalid_row->lines; !lines.empty();
+         ++first_number) {
+      InvalidCsvRow result{
+          fmt::format("row {}: a quotation mark {}", first_number, reason),
+          consume_unquoted_row(lines, header.separator)};
+      if (!handle_invalid_row)
+        return absl::InvalidArgumentError(result.message);
+      result.unquoted_row.number = first_number;
+      handle_invalid_row(result);
+    }
     text = invalid_row->next_text;
-    first_number = invalid_row->number + 1;
   }
   return absl::OkStatus();
 }

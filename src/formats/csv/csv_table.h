@@ -46,9 +46,9 @@ struct CsvHeader {
   // For each cell: the text in brackets after the name, such as "s".
   std::vector<std::string> units;
   char separator = ',';
-  // If set, read_csv_rows passes it each row whose quoting encloses whole rows,
-  // and treats that quoting as valid if the result is true.
-  std::function<bool(const CsvRow&)> accept_merged_row;
+  // Whether the table's parser would take a line, without its quotation marks,
+  // for a row. read_csv_rows calls it for each line of a multiline row.
+  std::function<bool(const CsvRow&)> is_valid_row;
 };
 
 std::string_view trim_spaces(std::string_view text);
@@ -73,10 +73,10 @@ absl::StatusOr<CsvHeader> find_csv_header(
     const std::function<bool(const CsvHeader&)>& is_header,
     std::string_view expectation);
 
-// A row with invalid quoting.
+// A line with invalid or ambiguous quoting.
 struct InvalidCsvRow {
   std::string message;
-  // Its first line without quotation marks, split at each separator.
+  // The line without quotation marks, split at each separator.
   CsvRow unquoted_row;
 };
 
@@ -84,7 +84,8 @@ struct InvalidCsvRow {
 // repeats of the header. Adds the number of title
 // rows and repeated headers to `skipped_count`, unless that is null. Invalid
 // quoting fails the call, or else goes to `handle_invalid_row`, and the next
-// line starts a row. Quoting that encloses whole rows is invalid.
+// line starts a row. If two lines of a row satisfy header.is_valid_row, its
+// quotation marks may be stray ones, so each of its lines is invalid.
 absl::Status read_csv_rows(
     std::string_view text, const CsvHeader& header,
     const std::function<void(CsvRow&)>& handle_row,

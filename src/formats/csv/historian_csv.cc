@@ -92,6 +92,17 @@ class HistorianReader {
     return absl::InvalidArgumentError("the header has no time column");
   }
 
+  // See CsvHeader::is_valid_row.
+  bool is_valid_row(const CsvRow& row) const {
+    if (!collector_.is_timestamp(get_time_text(row))) return false;
+    if (!layout_.value) return row.column_count > 1;
+    // A tag map may ignore any tag by a prefix.
+    const SeriesResolver& resolver = collector_.get_resolver();
+    return row.column_count > *layout_.value &&
+           (resolver.has_tag_map() ||
+            resolver.is_known_series(get_series_name(row, "")));
+  }
+
   // The first pass learns the conventions of the file.
   void inspect_row(const CsvRow& row) {
     if (is_units_row(row)) return;
@@ -628,9 +639,11 @@ class HistorianReader {
 
 }  // namespace
 
-absl::Status read_historian_csv(std::string_view text, const CsvHeader& header,
+absl::Status read_historian_csv(std::string_view text, CsvHeader header,
                                 ReadingCollector& collector) {
   HistorianReader reader(header, collector);
+  header.is_valid_row =
+      std::bind_front(&HistorianReader::is_valid_row, &reader);
   TWINWARP_RETURN_IF_ERROR(reader.check_declared_columns());
   TWINWARP_RETURN_IF_ERROR(read_csv_rows(
       text, header, [&](const CsvRow& row) { reader.inspect_row(row); },

@@ -643,6 +643,10 @@ TEST_F(HistorianCsvTest, TwoStrayQuotationMarksHideNoRow) {
     for (std::string text :
          {"time,tag,value,note\n$1,a,1,\"x\n$2,a,2\n$3,a,3,5\"",
           "time,tag,value,note,user\n$1,a,1,\"\n$2,a,2,x\n$3,a,3,\"\n",
+          "time,tag,value,note\n$1,a,1,\"new\n$2,a,2,\nend\"\n",
+          "note,time,tag,value\n\"new,$1,a,1\n,$2,a,2\n5\",$3,\"a\",3",
+          "time,tag,value,note,user\n$1,a,1,new,\"Miller\n$2,a,2\n$3,a,3,5\"",
+          "time,a,note\n\"$1\",\"1\",\"Replaces\n$2,99,typo\nMiller, J.\"\n",
           "time, tag, value, note\n$1, a, 1, \"x\n$2, a, 2\n$3, a\", 3, x\n",
           "note, time, tag, value\n\"x, $1, a, 1\n, $2, a, 2\n5\", $3, a, 3",
           "note, time, tag, value\n \", $1, a, 1\nx, $2, a, 2\n\", $3, a, 3",
@@ -650,11 +654,21 @@ TEST_F(HistorianCsvTest, TwoStrayQuotationMarksHideNoRow) {
            "$3,3\",value,a")}) {
       RE2::GlobalReplace(&text, "\n", terminator);
       errors.clear();
-      EXPECT_THAT(parse_text(text), ElementsAre("a@2000=2")) << text;
-      EXPECT_THAT(errors, ElementsAre(HasSubstr("row 2: a quotation mark"),
-                                      HasSubstr("row 4: a quotation mark")));
+      EXPECT_THAT(parse_text(text), ElementsAre()) << text;
+      EXPECT_THAT(errors,
+                  ElementsAre(HasSubstr("row 2: a quotation mark"),
+                              HasSubstr("row 3: a quotation mark in row 2"),
+                              HasSubstr("row 4: a quotation mark")));
     }
   }
+}
+
+TEST_F(HistorianCsvTest, RowsAroundTwoMergedRowsAreRead) {
+  const std::string text =
+      "note,time,tag,value\n,$1,a,1\n\"new,$2,a,2\n5\",$3,\"a\",3\n,$4,a,4";
+  EXPECT_THAT(parse_text(text), ElementsAre(HasSubstr("in row 3 encloses")));
+  options.handle_invalid_row = [](const std::string& /*message*/) {};
+  EXPECT_THAT(parse_text(text), ElementsAre("a@1000=1", "a@4000=4"));
 }
 
 TEST_F(HistorianCsvTest, QuotedCellMayHaveLinesWithSeparators) {
@@ -664,8 +678,7 @@ TEST_F(HistorianCsvTest, QuotedCellMayHaveLinesWithSeparators) {
         "time,a,note\n$1,1,\"[\"\"x\"\",\n1799301600,1,2]\"",
         "time,a,note\n$1,1,\"Bodies:\n1000234,1000235,1000236\"",
         "time,a,note\n$1,1,\"Tip changed\non 2027-01-07 at 1,250,000 welds\"",
-        "time,a,note\n\"$1\",\"1\",\"Replaces\n$2,99,typo\"",
-        "time,a,note\n$1,1,\"Replaces\n$2,99,typo\nMiller, J.\"\r\n",
+        "time,tag,value,note\n$1,a,1,\"Log:\n$2,Miller,tip changed\"",
         "note,time,a\n\"tip, gun, hose\ncable\",$1,1",
         "note, time, a\n\"tip, gun, hose\ncable\", $1, 1",
         "\"x,y\nx,y\",x\ntime,a\n$1,1"}) {
@@ -673,23 +686,31 @@ TEST_F(HistorianCsvTest, QuotedCellMayHaveLinesWithSeparators) {
   }
 }
 
-TEST_F(HistorianCsvTest, TagMapCommentMayListNumbersButHidesNoRow) {
-  const std::string header = "tag,sensor,comment\n";
-  const std::string text = header + "I,a,\"Current\r\nguns 1,2,3\"\n*,\n";
-  ASSERT_TRUE(TagMap::parse_csv(text).ok());
-  options.tag_map = TagMap::parse_csv(text).value();
-  EXPECT_THAT(parse_text("time,tag,value\n$1,I,1"), ElementsAre("a@1000=1"));
-  EXPECT_THAT(parse_text("time,tag,value\n$1,Guns 1,1"),
-              ElementsAre(HasSubstr("inside a quoted cell of the tag map")));
-  options.tag_map = TagMap::parse_csv(text + "guns 1,weld.b").value();
-  EXPECT_THAT(parse_text("time,tag,value\n$1,Guns 1,1"),
-              ElementsAre("weld.b@1000=1"));
-  for (const std::string& invalid :
-       {header + "I,a,\"x\nU,b,5\"", header + "I,a,\"x\nU,,\nV,2,5\"",
-        header + "I,1,\"x\nU,2,5\"", header + "I,a,\"x\nU*\nV,2,5\"",
-        header + "I,a,\"x\nU 5\",b,y",
-        std::string("note,tag,sensor\n\"x,I,a\n5\",U,b")}) {
-    EXPECT_FALSE(TagMap::parse_csv(invalid).ok()) << invalid;
+TEST_F(HistorianCsvTest, TagMapCommentMayHaveLinesWithSeparators) {
+  for (const char* const text :
+       {"tag,sensor,comment\nI,a,\"Current\r\nguns 1,2,3\"",
+        "tag,sensor,comment\nI,a,\"range 0,5 - 1,5\nlimit 2,5 - 3,5\"",
+        "tag,sensor,comment\nI,a,\"Unlike\nweld.b,left,right\"",
+        "comment, tag, sensor\n\"Miller, shift 2, line 4\nchecked\", I, a"}) {
+    options.tag_map = TagMap::parse_csv(text).value();
+    EXPECT_THAT(parse_text("time,tag,value\n$1,I,1\n$2,weld.b,2"),
+                ElementsAre("a@1000=1", "weld.b@2000=2"))
+        << text;
+  }
+}
+
+TEST_F(HistorianCsvTest, StrayQuotationMarksHideNoRowOfATagMap) {
+  for (const char* const text :
+       {"tag,sensor,note\nI,a,\"x\nU,weld.b,5\"\n*,",
+        "tag,sensor,note\nI,a,\"x\nu,weld.b\nend\"\n*,",
+        "tag,sensor,note\nI,a,\"x\nU,,\nV,2,5\"",
+        "tag,sensor,note\nI,a,\"x\nU*,\nV,2,5\"",
+        "note,tag,sensor\n\"x,U,weld.b\n5\",I,a"}) {
+    options.tag_map = TagMap::parse_csv(text).value();
+    EXPECT_THAT(parse_text("time,tag,value\n$1,I,1"), ElementsAre("a@1000=1"));
+    EXPECT_THAT(parse_text("time,tag,value\n$1,U,1"),
+                ElementsAre(HasSubstr("inside a quoted cell of the tag map")))
+        << text;
   }
 }
 
@@ -724,7 +745,10 @@ TEST_F(HistorianCsvTest, InfluxMeasurementShowsItsQualityConvention) {
   EXPECT_THAT(parse_text(text + "$2,8,value,a\n$2,192,quality,a"),
               ElementsAre("a@1000=null", "a@2000=8"));
   EXPECT_THAT(parse_text(text + "$2,8,b,weld\n$2,192,quality,weld"),
-              ElementsAre(HasSubstr("no certain meaning")));
+              ElementsAre(HasSubstr("--quality-codes")));
+  options.fields.quality_codes = QualityCodes::parse_text("opc-da").value();
+  EXPECT_THAT(parse_text(text + "$2,8,b,weld\n$2,192,quality,weld"),
+              ElementsAre("a@1000=null", "weld.b@2000=8"));
 }
 
 TEST_F(HistorianCsvTest, InfluxQualityConventionAppliesToNoOtherSeries) {

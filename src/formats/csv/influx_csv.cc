@@ -30,6 +30,13 @@ class InfluxCsvReader {
     value_column_ = std::ranges::find(names_, "_value") - names_.begin();
   }
 
+  // See CsvHeader::is_valid_row.
+  bool is_valid_row(const CsvRow& row) const {
+    return row.column_count > 1 &&
+           (collector_.is_timestamp(row.get_cell(time_column_)) ||
+            std::ranges::count(row.cells, "_time") > 0);
+  }
+
   // The first pass learns what the quality codes mean.
   void inspect_row(const CsvRow& row) {
     if (!start_row(row) || find_cell_count_error(row)) return;
@@ -313,8 +320,10 @@ absl::Status read_influx_csv(std::string_view text, const CsvHeader& header,
   collector.get_number_format().set_separator(header.separator);
   InfluxCsvReader reader(collector);
   // With this header, read_csv_rows passes on every header of the file.
-  const CsvHeader start{.row = {.number = header.row.number - 1},
-                        .separator = header.separator};
+  const CsvHeader start{
+      .row = {.number = header.row.number - 1},
+      .separator = header.separator,
+      .is_valid_row = std::bind_front(&InfluxCsvReader::is_valid_row, &reader)};
   TWINWARP_RETURN_IF_ERROR(read_csv_rows(
       text, start, [&](const CsvRow& row) { reader.inspect_row(row); },
       /*skipped_count=*/nullptr, [](const InvalidCsvRow& /*row*/) {}));

@@ -139,8 +139,16 @@ absl::StatusOr<nlohmann::json> parse_order_csv(std::string_view text,
   const auto found =
       find_csv_header(text, is_header, "the columns id and sequence");
   if (!found.ok()) return absl::InvalidArgumentError(found.status().message());
-  const CsvHeader& header = *found;
+  CsvHeader header = *found;
   const auto columns = find_order_columns(header);
+  header.is_valid_row = [&](const CsvRow& row) {
+    const auto has_field = [&](const std::string& field) {
+      if (!columns.contains(field)) return false;
+      const std::string cell(row.get_cell(columns.at(field)));
+      return !cell.empty() && convert_order_cell(field, cell).ok();
+    };
+    return has_field("id") && (has_field("sequence") || has_field("cancel"));
+  };
   TWINWARP_RETURN_IF_ERROR(check_other_columns(header, columns));
   nlohmann::json orders = nlohmann::json::array();
   absl::Status status;

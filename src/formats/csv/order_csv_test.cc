@@ -22,6 +22,13 @@ TEST(OrderCsvTest, SpreadsheetVariantsGiveTheSameOrders) {
   }
 }
 
+TEST(OrderCsvTest, MultilineCellIsRefusedOnlyIfItEnclosesOrders) {
+  const std::string text = "id,sequence,note\nA,1,\"urgent\n";
+  EXPECT_EQ(parse_order_csv(text + "roof,hitch,mats\"").value().size(), 1);
+  EXPECT_THAT(parse_order_csv(text + "B,2\nend\"").status().ToString(),
+              testing::HasSubstr("in row 2 encloses"));
+}
+
 TEST(OrderCsvTest, ErrorsNameTheCause) {
   for (const auto& [text, expected] :
        {std::pair<std::string, std::string>("id,variant\nA,suv",

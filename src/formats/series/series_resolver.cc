@@ -18,7 +18,13 @@ const std::string& get_name(const SeriesName& name, std::size_t index) {
   return index == 0 ? name.tag : name.short_names[index - 1];
 }
 
-SeriesResolution create_ignored_resolution(const TagMap::Rule& rule) {
+SeriesResolution refuse_or_ignore_series(const TagMap::Rule& rule) {
+  if (rule.is_in_quoted_cell) {
+    return {.reason = fmt::format(
+                "tag=\"{:.300}\" is inside a quoted cell of the tag map; "
+                "remove stray quotation marks, or add a row for the tag",
+                rule.tag)};
+  }
   return {.outcome = Outcome::kIgnored, .reason = "tag map row " + rule.tag};
 }
 
@@ -158,13 +164,8 @@ SeriesResolution SeriesResolver::resolve_series(const SeriesName& name) const {
   for (std::size_t index = 0; index < name_count; ++index) {
     const TagMap::Rule* const rule = find_rule(get_name(name, index));
     if (rule == nullptr) continue;
-    if (rule->is_in_quoted_cell) {
-      return {.reason = fmt::format(
-                  "tag=\"{:.300}\" is inside a quoted cell of the tag map; "
-                  "remove stray quotation marks, or add a row for the tag",
-                  rule->tag)};
-    }
-    if (rule->sensor.empty()) return create_ignored_resolution(*rule);
+    if (rule->is_in_quoted_cell || rule->sensor.empty())
+      return refuse_or_ignore_series(*rule);
     const std::optional<SensorIndex> sensor = find_sensor(rule->sensor);
     if (!sensor) return create_unknown_resolution(name, rule->sensor);
     if (index <= name.unique_name_count) return {Outcome::kSensor, *sensor};
@@ -174,7 +175,7 @@ SeriesResolution SeriesResolver::resolve_series(const SeriesName& name) const {
   for (std::size_t index = 0; index < name_count; ++index) {
     const TagMap::Rule* const rule =
         tag_map_.find_prefix_rule(get_name(name, index), options_.ignores_case);
-    if (rule != nullptr) return create_ignored_resolution(*rule);
+    if (rule != nullptr) return refuse_or_ignore_series(*rule);
   }
   for (std::size_t index = 0; index < name_count; ++index) {
     const std::string& sensor_name = get_name(name, index);
@@ -207,8 +208,12 @@ bool SeriesResolver::is_mapped_series(const SeriesName& name) const {
 
 const TagMap::Rule* SeriesResolver::find_rule(const std::string& name) const {
   if (tag_map_.is_empty()) return nullptr;
-  return options_.ignores_case ? tag_map_.find_rule_ignoring_case(name)
-                               : tag_map_.find_rule(name);
+  const TagMap::Rule* const rule = options_.ignores_case
+                                       ? tag_map_.find_rule_ignoring_case(name)
+                                       : tag_map_.find_rule(name);
+  const bool is_comment = rule != nullptr && rule->is_in_quoted_cell &&
+                          !rule->sensor.empty() && !find_sensor(rule->sensor);
+  return is_comment ? nullptr : rule;
 }
 
 std::optional<SensorIndex> SeriesResolver::find_sensor(

@@ -7,7 +7,6 @@
 #include "absl/strings/ascii.h"
 #include "absl/strings/match.h"
 #include "absl/strings/str_replace.h"
-#include "absl/strings/str_split.h"
 #include "base/files.h"
 #include "base/status.h"
 #include "formats/csv/csv_table.h"
@@ -20,42 +19,6 @@ namespace {
 std::string normalize_tag(std::string_view tag) {
   if (std::ranges::all_of(tag, absl::ascii_isascii)) return std::string(tag);
   return absl::StrReplaceAll(compose_unicode(tag), {{"\u00A0", " "}});
-}
-
-bool is_digit_string(std::string_view cell) {
-  cell = trim_spaces(cell);
-  return !cell.empty() && std::ranges::all_of(cell, absl::ascii_isdigit);
-}
-
-// Whether the lines inside the cells of `row` are lists such as "guns 1,2,3":
-// as rows they would have a number for a sensor, unlike `row`. Appends the tags
-// that they would have to `quoted_tags`.
-bool accept_number_lists(const CsvRow& row, char separator,
-                         std::size_t tag_column, std::size_t sensor_column,
-                         std::vector<std::string>& quoted_tags) {
-  if (is_digit_string(row.get_cell(sensor_column))) return false;
-  for (std::size_t column = 0; column < row.cells.size(); ++column) {
-    const std::vector<std::string> lines =
-        absl::StrSplit(row.cells[column], absl::ByAnyChar("\r\n"));
-    // Both quotation marks must follow the tag and the sensor of their lines.
-    const std::size_t closing_column =
-        std::ranges::count(lines.back(), separator);
-    if (lines.size() > 1 && std::min(column, closing_column) <=
-                                std::max(tag_column, sensor_column)) {
-      return false;
-    }
-    for (std::size_t index = 1; index < lines.size(); ++index) {
-      const CsvRow line{.cells = absl::StrSplit(lines[index], separator)};
-      const std::string_view tag = trim_spaces(line.get_cell(tag_column));
-      if (tag.ends_with('*') ||
-          (line.cells.size() > 1 &&
-           !is_digit_string(line.get_cell(sensor_column)))) {
-        return false;
-      }
-      if (!tag.empty()) quoted_tags.push_back(normalize_tag(tag));
-    }
-  }
-  return true;
 }
 
 }  // namespace
@@ -74,10 +37,17 @@ absl::StatusOr<TagMap> TagMap::parse_csv(std::string_view text) {
       CsvHeader header,
       find_csv_header(text, find_columns, "the columns tag and sensor"));
   find_columns(header);
-  std::vector<std::string> quoted_tags;
-  header.accept_merged_row = [&](const CsvRow& row) {
-    return accept_number_lists(row, header.separator, tag_column, sensor_column,
-                               quoted_tags);
+  // Almost any text has the syntax of a row, so SeriesResolver decides by the
+  // plant's sensors.
+  std::vector<Rule> quoted_rules;
+  header.is_valid_row = [&](const CsvRow& row) {
+    if (row.column_count > sensor_column && !row.get_cell(tag_column).empty()) {
+      quoted_rules.push_back(
+          {.tag = normalize_tag(row.get_cell(tag_column)),
+           .sensor = std::string(row.get_cell(sensor_column)),
+           .is_in_quoted_cell = true});
+    }
+    return false;
   };
 
   TagMap map;
@@ -104,9 +74,11 @@ absl::StatusOr<TagMap> TagMap::parse_csv(std::string_view text) {
     if (!tag.empty() && map.rules_[tag].sensor != rule.sensor) tag.clear();
   }));
   TWINWARP_RETURN_IF_ERROR(status);
-  for (const std::string& tag : quoted_tags) {
-    map.rules_.emplace(tag, Rule{.tag = tag, .is_in_quoted_cell = true});
-    map.tags_by_lower_case_.emplace(absl::AsciiStrToLower(tag), tag);
+  for (const Rule& rule : quoted_rules) {
+    map.rules_.emplace(rule.tag, rule);
+    map.tags_by_lower_case_.emplace(absl::AsciiStrToLower(rule.tag), rule.tag);
+    if (rule.tag.ends_with('*') && rule.sensor.empty())
+      map.prefix_rules_.push_back(rule);
   }
   return map;
 }

@@ -19,7 +19,8 @@ class TagMap {
     std::string tag;
     // Empty if the tag is to be ignored.
     std::string sensor;
-    // The line may be a comment or a row, so a series with `tag` is refused.
+    // The line may be a comment or a row, so a series with `tag` is refused,
+    // unless the plant lacks `sensor`.
     bool is_in_quoted_cell = false;
   };
 
