@@ -109,6 +109,8 @@ describes the code of its time. The [docs](../docs) describe the present.
 - [The status of a robot](robot-status.md)
 - [An independent ground truth](ground-truth.md)
 - [Handing a part from one object to the next](plant-hand-offs.md)
+- [A body counts at its first exit from an area](first-exit.md)
+- [Which station is the bottleneck](bottleneck.md)
 - [Production orders](orders.md)
 - [The speed of the plant's event handler](plant-handler-speed.md)
 - [Loading the large plant](plant-loading.md)
@@ -122,6 +124,8 @@ describes the code of its time. The [docs](../docs) describe the present.
 - [Which series of line protocol a sensor belongs to](series-claims.md)
 - [The identity of a reading of line protocol](line-protocol-identity.md)
 - [The MQTT bridge](mqtt-bridge.md)
+- [Deaths, redeliveries and denied messages in the bridge](mqtt-deaths-and-redeliveries.md)
+- [The bridge waits for overdue publishers](mqtt-publisher-holds.md)
 - [Reading spreadsheets and historian files](table-import.md)
 - [The dashboard](dashboard.md)
 - [Staleness in the dashboard](dashboard-data-layer.md)
