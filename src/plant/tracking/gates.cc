@@ -117,9 +117,9 @@ bool is_job_half_done(Step& step) {
              get_cycle_time(step) / 2;
 }
 
-bool is_resent_count(const SensorDefinition& sensor, const Reading& reading) {
-  return sensor.kind == SensorKind::kCounter &&
-         reading.sequence >= kFirstResendSequence;
+bool is_resend(const SensorDefinition& sensor, SensorKind kind,
+               const Reading& reading) {
+  return sensor.kind == kind && reading.sequence >= kFirstResendSequence;
 }
 
 // Whether `reading` only ends the bad quality of a reader or a completion bit.
@@ -141,29 +141,59 @@ bool has_ended_first_job(Step& step) {
          step.get_slot(0).stage == Stage::kFinished;
 }
 
-CounterChange interpret_completions(Step& step, const SensorDefinition& sensor,
-                                    const Reading& reading) {
-  const double value = reading.value.get_number();
-  const GateRecord gate = modify_gate(step, kCompletionGate);
-  if (sensor.kind == SensorKind::kCounter) {
-    const Duration interval =
-        get_part_interval(step.get_object(), step.get_parameters());
-    const double speed_factor =
-        step.get_view().copy_record<CounterSpeedRecord>().speed_factor;
-    const double next_factor = compute_counter_speed(
-        sensor, gate, value, step.get_time(), interval, speed_factor);
-    if (next_factor != speed_factor)
-      step.upsert_record<CounterSpeedRecord>().speed_factor = next_factor;
-    const CounterChange change = interpret_counter(
-        sensor, gate, step.get_view().find_record<FormerCountRecord>(), value,
-        step.get_time(), interval, speed_factor);
-    if (gate.has_value && change.is_discontinuous && value > gate.value) {
-      record_discrepancy(step, Discrepancy::kCounterJump);
-    }
-    return change;
+// Returns the time on shift since the last sample of the counter `gate`. One
+// that is sampled rarely may have gone on counting in overtime.
+Duration measure_working_time(const Step& step, const GateRecord& gate) {
+  const Parameters parameters = step.get_parameters();
+  const Time now = step.get_time();
+  const Duration elapsed = now - gate.reading_time;
+  if (parameters.calendar == kNoIndex) return elapsed;
+  const Calendar& calendar = step.get_plant().calendars[parameters.calendar];
+  Duration working_time = gate.sampling_interval;
+  for (Time time = gate.reading_time; time < now;) {
+    const ShiftStatus status =
+        calendar.get_shift_status(time, parameters.overtime);
+    const Time end_time = std::min(status.valid_until, now);
+    if (status.is_on_shift) working_time += end_time - time;
+    time = end_time;
   }
-  const bool is_new = value != 0 && is_new_completion(sensor, gate, reading,
-                                                      get_cycle_time(step));
+  return std::min(working_time, elapsed);
+}
+
+CounterChange interpret_count(Step& step, const SensorDefinition& sensor,
+                              double value) {
+  const GateRecord gate = modify_gate(step, kCompletionGate);
+  const CounterSample sample = {value, step.get_time(),
+                                gate.has_value && value < gate.value
+                                    ? measure_working_time(step, gate)
+                                    : 0};
+  const Duration interval =
+      get_part_interval(step.get_object(), step.get_parameters());
+  const double speed_factor =
+      step.get_view().copy_record<CounterSpeedRecord>().speed_factor;
+  const double next_factor =
+      compute_counter_speed(sensor, gate, sample, interval, speed_factor);
+  if (next_factor != speed_factor)
+    step.upsert_record<CounterSpeedRecord>().speed_factor = next_factor;
+  const CounterChange change = interpret_counter(
+      sensor, gate, step.get_view().find_record<FormerCountRecord>(), sample,
+      interval, speed_factor);
+  if (change.is_jump) record_discrepancy(step, Discrepancy::kCounterJump);
+  return change;
+}
+
+// A resend restores the level of a bit whose job has been reported before.
+bool can_report_job(const SensorDefinition& sensor, const Reading& reading) {
+  return reading.value.get_number() != 0 &&
+         !is_resend(sensor, SensorKind::kCycleComplete, reading);
+}
+
+CounterChange interpret_bit(Step& step, const SensorDefinition& sensor,
+                            const Reading& reading) {
+  const GateRecord gate = modify_gate(step, kCompletionGate);
+  const bool is_new =
+      can_report_job(sensor, reading) &&
+      is_new_completion(sensor, gate, reading, get_cycle_time(step));
   // A bit cannot tell what happened while the model had taken over.
   if (!gate.is_closed()) return {is_new && is_job_half_done(step), true};
   return {is_new};
@@ -229,14 +259,16 @@ Time get_change_start_time(Step& step, const CounterChange& change) {
 bool apply_completions(Step& step, const SensorDefinition& sensor,
                        const Reading& reading) {
   const double value = reading.value.get_number();
-  const CounterChange change = interpret_completions(step, sensor, reading);
-  const auto [increase, is_discontinuous, is_restored] = change;
+  const bool is_counter = sensor.kind == SensorKind::kCounter;
+  const CounterChange change = is_counter
+                                   ? interpret_count(step, sensor, value)
+                                   : interpret_bit(step, sensor, reading);
+  const auto [increase, is_discontinuous, is_restored, is_jump] = change;
   if (!admit_reported_parts(step, kCompletionGate, increase,
                             get_change_start_time(step, change))) {
     modify_gate(step, kCompletionGate).value = value;
     return false;
   }
-  const bool is_counter = sensor.kind == SensorKind::kCounter;
   const bool was_reset =
       step.get_view().find_record<FormerCountRecord>() != nullptr &&
       !is_restored;
@@ -247,7 +279,8 @@ bool apply_completions(Step& step, const SensorDefinition& sensor,
         !is_discontinuous && modify_gate(step, kCompletionGate).is_closed());
   }
   GateRecord& gate = modify_gate(step, kCompletionGate);
-  const bool is_edge = !is_counter && value != 0 && gate.value == 0;
+  const bool is_edge =
+      !is_counter && can_report_job(sensor, reading) && gate.value == 0;
   // A part that the model has sent into the wrong branch leaves a debt, until
   // a body takes that branch. So does a pull into a repair branch, until the
   // body returns.
@@ -388,15 +421,14 @@ bool changes_gate(const StateView& state, const SensorDefinition& sensor,
   if (reading.is_outdated_by(gate->reading_time)) return false;
   if (is_bad) return gate->status != GateStatus::kBadQuality;
   // A newer count at the time of the resend would make it a reset.
-  if (is_resent_count(sensor, reading) && reading.time == gate->reading_time &&
+  if (is_resend(sensor, SensorKind::kCounter, reading) &&
+      reading.time == gate->reading_time &&
       reading.value.get_number() < gate->value) {
     return false;
   }
-  // After a newer value at its time, a resent bit would be another job.
-  if (sensor.kind == SensorKind::kCycleComplete &&
-      reading.sequence == kFirstResendSequence &&
-      reading.time == gate->reading_time &&
-      gate->status != GateStatus::kBadQuality) {
+  // A failover may admit a newer value of a bit before the resend.
+  if (is_resend(sensor, SensorKind::kCycleComplete, reading) &&
+      reading.get_original_time() < gate->reading_time) {
     return false;
   }
   if (sensor.timeout || gate->status == GateStatus::kBadQuality) return true;
@@ -437,8 +469,8 @@ void apply_gate_reading(Step& step, const SensorDefinition& sensor,
       is_resent_event(sensor, modify_gate(step, kind), reading);
   // Bad quality with the resend's original time may follow again.
   const bool keeps_reading_time =
-      is_restated ||
-      (is_resent_count(sensor, reading) &&
+      is_restated || is_resend(sensor, SensorKind::kCycleComplete, reading) ||
+      (is_resend(sensor, SensorKind::kCounter, reading) &&
        modify_gate(step, kind).status == GateStatus::kBadQuality);
   const bool reports_part =
       !is_restated &&

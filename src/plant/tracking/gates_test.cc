@@ -1,4 +1,3 @@
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <map>
@@ -130,7 +129,6 @@ TEST(GateTest, ResentBadQualityCountsOnlyIfItIsNewerThanTheLastCount) {
   }
 }
 
-// Known issue: A resent completion bit can count twice.
 TEST(GateTest, QueuedCompletionsAreNoRepeatedSamples) {
   for (const auto& [sequence, expected_count] :
        {std::pair{0U, 1}, {kQueuedEventSequence, 3}}) {
@@ -147,26 +145,80 @@ TEST(GateTest, QueuedCompletionsAreNoRepeatedSamples) {
   }
 }
 
+void resend_bit(TestPlant& plant, Duration time, Duration original_time,
+                double value, std::uint32_t index = 0) {
+  plant.add_readings(
+      {{kTestStartTime + time,
+        find_sensor(plant.get_definition(), "weld.cycle_complete").value(),
+        kFirstResendSequence + index,
+        Value::from_number(value).with_original_time(kTestStartTime +
+                                                     original_time)}});
+}
+
 TEST(GateTest, ResentBitIsNoJobAfterANewerValue) {
-  const auto count_jobs = [](bool has_resend) {
+  TestPlant plant = create_weld_line("cycle_complete");
+  const std::string sensor = "weld.cycle_complete";
+  plant.add_reading(kSecond, sensor, 0);
+  plant.add_reading(kMinute, sensor, 1);
+  plant.add_reading(kMinute, sensor, Value::from_bad_quality());
+  plant.add_reading(2 * kMinute - kSecond, sensor, 0);
+  resend_bit(plant, 2 * kMinute, kMinute, 1);
+  plant.add_reading(3 * kMinute, sensor, 1);
+  EXPECT_EQ(get_gate(plant.run_until(2 * kMinute + kSecond))["sensor_count"],
+            1);
+  EXPECT_EQ(get_gate(plant.run_until(3 * kMinute))["sensor_count"], 2);
+}
+
+TEST(GateTest, ResendsSetTheLevelOfABitWithoutAJob) {
+  for (const bool ends_high : {false, true}) {
     TestPlant plant = create_weld_line("cycle_complete");
-    const std::string sensor = "weld.cycle_complete";
-    plant.add_reading(kSecond, sensor, 0);
-    plant.add_reading(kMinute, sensor, 1);
-    plant.add_reading(kMinute, sensor, Value::from_bad_quality());
-    plant.add_reading(2 * kMinute - kSecond, sensor, 0);
-    const Reading resend{
-        kTestStartTime + 2 * kMinute,
-        find_sensor(plant.get_definition(), sensor).value(),
-        kFirstResendSequence,
-        Value::from_number(1).with_original_time(kTestStartTime + kMinute)};
-    if (has_resend) plant.add_readings({resend});
-    plant.run_until(2 * kMinute + kSecond);
-    return get_gate(plant)["sensor_count"].get<int>();
+    plant.add_reading(kSecond, "weld.cycle_complete", 0);
+    plant.add_reading(kMinute, "weld.cycle_complete", 1);
+    resend_bit(plant, kMinute, kMinute, 0);
+    if (ends_high) resend_bit(plant, kMinute + kSecond, kMinute, 1, 1);
+    plant.add_reading(2 * kMinute, "weld.cycle_complete", 1);
+    EXPECT_EQ(get_gate(plant.run_until(kHour))["sensor_count"],
+              ends_high ? 1 : 2);
+  }
+}
+
+TEST(GateTest, FallAddsOnlyTheJobsThatTheWorkingTimeSupports) {
+  struct Fall {
+    std::string_view max_field;
+    // The previous value, 200, is from the end of the shift at 8 h.
+    Duration time;
+    double value;
+    int job_count;
+    std::string discrepancy;
   };
-  ASSERT_EQ(count_jobs(false), 1);
-  const int job_count = count_jobs(true);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(job_count, 1), "Which is: 2");
+  for (const Fall& fall : std::initializer_list<Fall>{
+           {"", 24 * kHour, 199, 0, "counter_jump"},
+           {"", 30 * kHour, 199, 0, "counter_jump"},
+           {"", 24 * kHour, 90, 0, "counter_jump"},
+           {"", 26 * kHour, 90, 90, "none"},
+           {"", 24 * kHour + kMinute, 1, 1, "none"},
+           {R"(,"max":255)", 24 * kHour, 0, 0, "none"},
+           {R"(,"max":255)", 25 * kHour, 4, 60, "none"}}) {
+    SCOPED_TRACE(fmt::format("time={} value={}", format_duration(fall.time),
+                             fall.value));
+    TestPlant plant(format_plant_file(
+        R"({"name":"in","type":"source","next":"weld"},
+           {"name":"weld","type":"station","cycle_time":"1m","next":"out"},
+           {"name":"out","type":"sink"})",
+        fmt::format(R"({{"name":"count","object":"weld","kind":"counter"{}}})",
+                    fall.max_field),
+        R"("calendar":"day","calendars":[{"name":"day","time_zone":"UTC",
+           "shifts":[{"start":"06:00","end":"14:00"}]}],)"));
+    plant.add_reading(kShift, "count", 200);
+    plant.add_reading(fall.time, "count", fall.value);
+    EXPECT_EQ(get_gate(plant.run_until(fall.time))["sensor_count"],
+              fall.job_count);
+    EXPECT_EQ(plant.get_last_discrepancy("weld"), fall.discrepancy);
+  }
+}
+
+TEST(GateTest, CounterBeyondEightBitsDoesNotWrapAtThem) {
+  expect_job_counts({}, {{5000, 0}, {4746, 0}, {4747, 1}});
 }
 
 TEST(GateTest, FallToZeroIsAWrapOnlyWithADeclaredMax) {

@@ -20,21 +20,32 @@ struct CounterChange {
   bool is_discontinuous = false;
   // Whether it continues from its FormerCountRecord.
   bool is_restored = false;
+  // Whether neither production nor a reset explains the value.
+  bool is_jump = false;
 };
 
-// `gate` and `former`, which may be null, are the state before the sample
-// `value` at `time`. `cycle_time` and `speed_factor` only tell a wrap from a
-// reset, and production from a corrupt or a restored value.
+struct CounterSample {
+  double value = 0;
+  Time time = 0;
+  // Only for a fall: how much of the time since the previous sample the station
+  // can have worked.
+  Duration working_time = 0;
+};
+
+// `gate` and `former`, which may be null, are the state before `sample`.
+// `cycle_time` and `speed_factor` only tell a wrap from a reset, and production
+// from a corrupt or a restored value.
 CounterChange interpret_counter(const SensorDefinition& sensor,
                                 const GateRecord& gate,
-                                const FormerCountRecord* former, double value,
-                                Time time, Duration cycle_time,
-                                double speed_factor);
+                                const FormerCountRecord* former,
+                                const CounterSample& sample,
+                                Duration cycle_time, double speed_factor);
 
 // Returns the CounterSpeedRecord::speed_factor after that sample.
 double compute_counter_speed(const SensorDefinition& sensor,
-                             const GateRecord& gate, double value, Time time,
-                             Duration cycle_time, double speed_factor);
+                             const GateRecord& gate,
+                             const CounterSample& sample, Duration cycle_time,
+                             double speed_factor);
 
 // Returns whether `reading` is too close to an equal one at `last_time` to
 // belong to another job.
