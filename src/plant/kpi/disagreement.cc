@@ -39,6 +39,10 @@ std::optional<Disagreement> find_disagreement(std::string_view state) {
     return create_disagreement(Discrepancy::kEarlyCompletion,
                                attempt.first_failure_time);
   }
+  if (const auto mismatch = view.copy_record<LevelMismatchRecord>();
+      mismatch.attempt_count > 0) {
+    return create_disagreement(Discrepancy::kOccupancy, mismatch.start_time);
+  }
   const auto series = view.copy_record<DiscrepancySeriesRecord>();
   if (series.count < kMinSeriesLength) return std::nullopt;
   return create_disagreement(series.last_discrepancy, series.first_time,

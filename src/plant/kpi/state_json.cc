@@ -178,7 +178,7 @@ void add_gates(const PlantDefinition& plant, const StateView& state,
          {"status", kGateStatusNames[static_cast<std::size_t>(gate.status)]},
          {"sensor_count", gate.sensor_count},
          {"passed_count", gate.passed_count},
-         {"debt", gate.get_debt()},
+         {"debt", gate.get_count_difference()},
          {"written_off_count", gate.written_off_count}});
   });
 }

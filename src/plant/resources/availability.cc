@@ -11,7 +11,7 @@ namespace {
 // A slowed object needs this many times as long for its work.
 constexpr Duration kSlowdownFactor = 2;
 
-Outlook get_stoppage_outlook(const Step& step) {
+ActivityPrediction get_stoppage_prediction(const Step& step) {
   const auto stoppage = step.get_view().copy_record<StoppageRecord>();
   const Time end = std::max(stoppage.stop_until, stoppage.repair_time);
   return {step.get_view().get_core().has_condition(kOffShift)
@@ -20,7 +20,7 @@ Outlook get_stoppage_outlook(const Step& step) {
           end > step.get_time() ? end - step.get_time() : kMaxTime};
 }
 
-Outlook get_job_outlook(const AnyStep auto& step) {
+ActivityPrediction get_job_prediction(const AnyStep auto& step) {
   const StateView state = step.get_view();
   const Core& core = state.get_core();
   const Slot& slot = step.get_slot(0);
@@ -28,24 +28,25 @@ Outlook get_job_outlook(const AnyStep auto& step) {
   if (slot.stage == Stage::kLongOverdue) return {Activity::kDown};
   if (slot.stage == Stage::kWaiting) return {Activity::kStarved};
 
-  Outlook outlook = {Activity::kWorking, slot.ready_clock - core.work_clock};
+  ActivityPrediction prediction = {Activity::kWorking,
+                                   slot.ready_clock - core.work_clock};
   if (step.kHasSpecialRules && step.get_object().has_changeover) {
     const Duration setup_time =
         state.copy_record<SetupRecord>().end_clock - core.work_clock;
     if (setup_time > 0) {
-      outlook = {Activity::kSetup, std::min(setup_time, outlook.delay)};
+      prediction = {Activity::kSetup, std::min(setup_time, prediction.delay)};
     }
   }
-  if (step.has_condition(kSlowed)) outlook.delay *= kSlowdownFactor;
-  return outlook;
+  if (step.has_condition(kSlowed)) prediction.delay *= kSlowdownFactor;
+  return prediction;
 }
 
-Outlook get_outlook(const AnyStep auto& step) {
+ActivityPrediction get_prediction(const AnyStep auto& step) {
   const StateView state = step.get_view();
   const Core& core = state.get_core();
-  if (step.has_condition(kStopped)) return get_stoppage_outlook(step);
+  if (step.has_condition(kStopped)) return get_stoppage_prediction(step);
   if (step.has_condition(kOffShift)) return {Activity::kOffShift};
-  if (core.part_count > 0) return get_job_outlook(step);
+  if (core.part_count > 0) return get_job_prediction(step);
   if (!step.kHasSpecialRules) return {Activity::kStarved};
   const ObjectDefinition& object = step.get_object();
   if (object.is_device() && !core.has_condition(kIsRemoved)) {
@@ -97,28 +98,28 @@ void advance_clocks(AnyStep auto& step) {
 }
 
 void update_activity_and_timer(AnyStep auto& step) {
-  Outlook outlook = get_outlook(step);
+  ActivityPrediction prediction = get_prediction(step);
   if (step.is_tracked()) [[unlikely]] {
-    outlook = revise_outlook(step, outlook);
+    prediction = revise_prediction(step, prediction);
     if (step.get_core().has_tracking_flag(kIsInLine)) report_line_status(step);
   }
   Core& core = step.get_core();
-  const Activity previous = std::exchange(core.activity, outlook.activity);
+  const Activity previous = std::exchange(core.activity, prediction.activity);
   if (step.kHasSpecialRules && step.get_object().has_devices &&
       previous != core.activity &&
       (step.is_live() || step.get_object().has_remote_devices))
     notify_devices(step);
   if (is_exposed_to_failure(step)) {
-    outlook.delay = std::min(outlook.delay, core.work_until_failure);
+    prediction.delay = std::min(prediction.delay, core.work_until_failure);
   }
   // A timer that is too early only causes another look, so a job that is
   // delayed again and again still has one pending event.
-  if (outlook.delay == kMaxTime ||
-      step.get_time() + outlook.delay >= core.timer_time) {
+  if (prediction.delay == kMaxTime ||
+      step.get_time() + prediction.delay >= core.timer_time) {
     return;
   }
-  core.timer_time = step.get_time() + outlook.delay;
-  step.send_message(step.get_index(), outlook.delay,
+  core.timer_time = step.get_time() + prediction.delay;
+  step.send_message(step.get_index(), prediction.delay,
                     {.kind = MessageKind::kTimer});
 }
 

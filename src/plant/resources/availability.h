@@ -6,7 +6,7 @@
 
 namespace twinwarp::plant {
 
-struct Outlook {
+struct ActivityPrediction {
   Activity activity = Activity::kStarved;
   // The time until the activity changes by itself.
   Duration delay = kMaxTime;

@@ -98,6 +98,8 @@ enum class RecordKind : std::uint16_t {
   kSightedId = 114,
   kLevelBias = 115,
   kCounterLag = 116,
+  kLevelMismatch = 117,
+  kOvertakenQueue = 118,
   kOrderTable = 120,
   kOrderEntry = 121,
   kReportRate = 122,

@@ -16,6 +16,10 @@ namespace {
 constexpr std::uint64_t kLevelArrivalCount = 20;
 // A mean difference must last for this many.
 constexpr std::uint64_t kBiasArrivalCount = 40;
+// A model that is early or late explains a difference of this many parts.
+constexpr std::int32_t kLevelTolerance = 2;
+// A larger one is corrected after this time, however few parts arrive.
+constexpr Duration kMaxMismatchTime = 20 * kMinute;
 constexpr std::uint16_t kMaxProbeHopCount = 1024;
 // A smaller section cannot hide a queue.
 constexpr std::int64_t kMinQueueCapacity = 4;
@@ -61,6 +65,19 @@ void forward_level_probe(Step& step, ObjectIndex sender, Message probe) {
       find_main_neighbor(objects, objects[sender], probe.flag);
   if (neighbor != kNoObject && probe.link-- > 0)
     step.send_message(neighbor, 0, probe);
+}
+
+// Corrects the content by LevelRecord::difference if the gates agree. Without
+// gates on both sides, the model's flow would undo that.
+void request_level_correction(Step& step) {
+  if (!step.get_object().section.is_between_gates) return;
+  step.upsert_record<LevelRecord>().admitted_count =
+      step.get_core().admitted_count;
+  forward_level_probe(step, step.get_index(),
+                      {.kind = MessageKind::kLevelProbe,
+                       .flag = true,
+                       .link = kMaxProbeHopCount,
+                       .number = step.get_index()});
 }
 
 // Returns the sign of the mean `difference` if this reading ends a window in
@@ -110,16 +127,8 @@ void apply_level(Step& step, SensorIndex sensor, std::uint32_t count) {
   const bool is_lasting =
       core.admitted_count >= level.admitted_count + kLevelArrivalCount;
   const int bias = detect_level_bias(step, difference, is_lasting);
-  // Without gates on both sides, the model's flow would undo the correction.
-  if (step.get_object().section.is_between_gates && (is_lasting || bias != 0)) {
-    if (!is_lasting) level.difference = bias;
-    level.admitted_count = core.admitted_count;
-    forward_level_probe(step, step.get_index(),
-                        {.kind = MessageKind::kLevelProbe,
-                         .flag = true,
-                         .link = kMaxProbeHopCount,
-                         .number = step.get_index()});
-  }
+  if (bias != 0) level.difference = bias;
+  if (is_lasting || bias != 0) request_level_correction(step);
 }
 
 void reconcile_occupancy(Step& step, SensorKind kind, std::uint32_t count) {
@@ -236,7 +245,7 @@ bool is_counter_ahead_of_ids(const Step& step) {
              object.section.loop_sink &&
          object.section.capacity >= kMinQueueCapacity &&
          object.section.is_counted && object.section.precedes_readers &&
-         !object.has_body_id_sensor && gate.get_debt() < 0 &&
+         !object.has_body_id_sensor && gate.get_count_difference() < 0 &&
          gate.written_off_count > -object.section.capacity &&
          step.get_view().get_core().part_count > 0 &&
          is_real_id(step.get_plant(), step.get_slot(0).part.id);
@@ -356,7 +365,7 @@ void handle_level_probe(Step& step, Message probe) {
     // A surplus upstream is pushed on first.
     const auto* const level = step.get_view().find_record<LevelRecord>();
     if (!probe.flag || level == nullptr ||
-        step.get_core().part_count <= level->count + 2)
+        step.get_core().part_count <= level->count + kLevelTolerance)
       forward_level_probe(step, step.get_index(), probe);
   } else if (!has_settled_gate(step)) {
     // Settling its debt will change the content.
@@ -365,6 +374,51 @@ void handle_level_probe(Step& step, Message probe) {
     forward_level_probe(step, probe.number, probe);
   } else {
     step.send_message(probe.number, 0, probe);
+  }
+}
+
+void check_level_mismatch(Step& step) {
+  const StateView state = step.get_view();
+  const auto* const level = state.find_record<LevelRecord>();
+  const bool has_count =
+      level != nullptr && step.find_sensor(level->sensor) != nullptr &&
+      state.copy_record<OccupancyRecord>(level->sensor).count !=
+          OccupancyRecord::kNoCount;
+  const auto difference = static_cast<std::int32_t>(
+      has_count ? std::int64_t{std::min(level->count, step.get_capacity())} -
+                      step.get_core().part_count
+                : 0);
+  if (std::abs(difference) <= kLevelTolerance)
+    return step.erase_all_records<LevelMismatchRecord>();
+  const Time now = step.get_time();
+  auto mismatch = state.copy_record<LevelMismatchRecord>();
+  const bool is_new = std::int64_t{difference} * mismatch.difference <= 0;
+  if (is_new) mismatch = {.start_time = now, .correction_time = now};
+  if (std::abs(difference) < std::abs(mismatch.difference))
+    mismatch.difference = difference;
+  if (mismatch.correction_time <= now) {
+    if (!is_new) {
+      ++mismatch.attempt_count;
+      step.modify_record(level).difference = mismatch.difference;
+      request_level_correction(step);
+    }
+    mismatch.difference = difference;
+    mismatch.correction_time = now + kMaxMismatchTime;
+    step.send_message(step.get_index(), kMaxMismatchTime,
+                      {.kind = MessageKind::kTrackingTimer});
+  }
+  step.upsert_record<LevelMismatchRecord>() = mismatch;
+}
+
+void withdraw_surplus_bodies(Step& step) {
+  const std::uint64_t count =
+      step.get_view().copy_record<MissingPartsRecord>().count;
+  step.erase_all_records<MissingPartsRecord>();
+  if (step.get_core().part_count <= count + kLevelTolerance) return;
+  while (step.get_core().part_count > count) {
+    const PartId id = step.get_slot(0).part.id;
+    withdraw_part(step, 0);
+    balance_content(step, 1, id);
   }
 }
 

@@ -49,6 +49,14 @@ void apply_occupancy(Step& step, SensorIndex sensor, const Value& value);
 void handle_debounce_timer(Step& step, SensorIndex sensor);
 void handle_level_probe(Step& step, Message probe);
 
+// Maintains the LevelMismatchRecord, and corrects a mismatch that lasts. A
+// sensor that reports changes is silent while only the model's content drifts.
+void check_level_mismatch(Step& step);
+
+// Ends a MissingPartsRecord whose surplus cannot be pushed on: withdraws the
+// oldest parts, whatever their IDs. A later sighting adopts such a body again.
+void withdraw_surplus_bodies(Step& step);
+
 // Serves the MissingPartsRecord. Returns false while a sender has a credit.
 bool enter_missing_parts(Step& step);
 

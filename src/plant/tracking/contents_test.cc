@@ -1,4 +1,3 @@
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <functional>
@@ -222,9 +221,8 @@ TEST(ContentsTest, FrozenCounterLeavesNoSurplusAfterAnEmptyStart) {
   check_frozen_counter(10);
 }
 
-// Known issue: Sparse sensors bias the contents and the forecast.
 TEST(ContentsTest, CounterThatFreezesSoonAfterTheStartLeavesNoSurplus) {
-  EXPECT_NONFATAL_FAILURE(check_frozen_counter(1), "count_held");
+  check_frozen_counter(1);
 }
 
 // Returns the parts in the store behind the parallel stations "a" and "b",
@@ -250,13 +248,10 @@ int count_parts_behind_parallel_counters(std::optional<int> frozen_hour) {
   return twin.run_until(799 * kMinute + 30 * kSecond).count_held("store");
 }
 
-// Known issue: Sparse sensors bias the contents and the forecast.
 TEST(ContentsTest, FrozenCounterOfAParallelStationLeavesNoSurplus) {
   const int expected_count = count_parts_behind_parallel_counters(std::nullopt);
   EXPECT_NEAR(expected_count, 5, 1);
-  const int part_count = count_parts_behind_parallel_counters(10);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(part_count, expected_count + 1),
-                          "part_count");
+  EXPECT_LE(count_parts_behind_parallel_counters(10), expected_count + 1);
 }
 
 TEST(ContentsTest, PlantThatIsFasterThanItsModelGetsNoExtraParts) {

@@ -5,6 +5,7 @@
 #include "plant/flow/transit_time.h"
 #include "plant/orders/orders.h"
 #include "plant/resources/loans.h"
+#include "plant/tracking/splits.h"
 
 namespace twinwarp::plant {
 namespace {
@@ -364,6 +365,8 @@ void handle_claim_message(Step& step, const Event& event,
       if (slot && slot->part.unit_count > 0 && position && message.link != 0) {
         withdraw_part(step, *position);
         outcome = kExchangedAndWithdrawn;
+      } else if (slot && position) {
+        record_overtaken_queue(step, event.sender, *position);
       }
     }
   }

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <vector>
 
+#include "kernel/queued_sequence.h"
 #include "plant/definition/sensor_values.h"
 #include "plant/estimation/observations.h"
 #include "plant/flow/jobs.h"
@@ -104,8 +105,9 @@ void await_completion(Step& step) {
                      2 * std::max(get_cycle_time(step), interval);
 }
 
-void write_off_debt(GateRecord& gate) {
-  gate.written_off_count += std::max<std::int64_t>(gate.get_debt(), 0);
+void discard_count_difference(GateRecord& gate) {
+  gate.written_off_count +=
+      std::max<std::int64_t>(gate.get_count_difference(), 0);
 }
 
 // Whether the first reading of a completion bit is for the current job. If not,
@@ -194,6 +196,12 @@ CounterChange interpret_bit(Step& step, const SensorDefinition& sensor,
   const bool is_new =
       can_report_job(sensor, reading) &&
       is_new_completion(sensor, gate, reading, get_cycle_time(step));
+  // Each event of a backlog counts, also if the model has ended its job.
+  if (is_new && !gate.is_closed() && !is_job_half_done(step) &&
+      reading.sequence == kQueuedEventSequence) {
+    ++modify_gate(step, kCompletionGate).sensor_count;
+    ++modify_gate(step, kCompletionGate).passed_count;
+  }
   // A bit cannot tell what happened while the model had taken over.
   if (!gate.is_closed()) return {is_new && is_job_half_done(step), true};
   return {is_new};
@@ -206,11 +214,11 @@ CounterChange interpret_bit(Step& step, const SensorDefinition& sensor,
 // the first debts that outlast a sample are errors of that baseline.
 std::int64_t detect_baseline_error(const GateRecord& gate,
                                    std::int64_t increase) {
-  const std::int64_t debt = gate.get_debt() - increase;
+  const std::int64_t count_difference = gate.get_count_difference() - increase;
   const bool is_sparse = increase > 1 || gate.sampling_interval > 0;
-  return is_sparse && gate.contradiction_count > 0 && debt > 0 &&
-                 gate.written_off_count + debt <= kMaxBaselineError
-             ? debt
+  return is_sparse && gate.contradiction_count > 0 && count_difference > 0 &&
+                 gate.written_off_count + count_difference <= kMaxBaselineError
+             ? count_difference
              : 0;
 }
 
@@ -226,7 +234,7 @@ std::int64_t detect_offset(const SensorDefinition& sensor, GateRecord& gate,
                               ? gate.was_pulled
                               : gate.contradiction_count > 0;
   const bool is_late =
-      was_forced && gate.get_debt() > (is_sparse ? increase : 0);
+      was_forced && gate.get_count_difference() > (is_sparse ? increase : 0);
   gate.late_increase_count = is_late ? gate.late_increase_count + 1 : 0;
   return gate.late_increase_count >= kLastingDebtCount ? 1 : 0;
 }
@@ -239,13 +247,14 @@ void update_former_count(Step& step, const CounterChange& change,
   if (!gate.has_value || value == gate.value) return;
   const auto* const former = step.get_view().find_record<FormerCountRecord>();
   if (change.is_restored) {
-    modify_gate(step, kCompletionGate).written_off_count -= former->debt;
+    modify_gate(step, kCompletionGate).written_off_count -=
+        former->count_difference;
   }
   step.erase_all_records<FormerCountRecord>();
   if (!change.is_discontinuous) return;
-  step.append_record(
-      FormerCountRecord{gate.value, gate.reading_time,
-                        std::max<std::int64_t>(gate.get_debt(), 0)});
+  step.append_record(FormerCountRecord{
+      gate.value, gate.reading_time,
+      std::max<std::int64_t>(gate.get_count_difference(), 0)});
 }
 
 // Returns the time since which the counter has made `change`.
@@ -292,9 +301,9 @@ bool apply_completions(Step& step, const SensorDefinition& sensor,
                    ? 0
                    : detect_baseline_error(gate, increase));
   gate.written_off_count += offset;
-  if (is_discontinuous && !is_counter) write_off_debt(gate);
+  if (is_discontinuous && !is_counter) discard_count_difference(gate);
   gate.sensor_count += increase;
-  if (is_discontinuous) write_off_debt(gate);
+  if (is_discontinuous) discard_count_difference(gate);
   // The progress of the initial job is a guess, so the counter may yet report
   // it.
   if (is_counter && !gate.has_value &&
@@ -308,17 +317,20 @@ bool apply_completions(Step& step, const SensorDefinition& sensor,
   }
   gate.value = value;
   gate.has_value = true;
+  gate.is_value_resent = is_resend(sensor, SensorKind::kCycleComplete, reading);
   gate.is_level |= value == 0;
   if (is_counter) {
-    gate.surplus_count = std::max<std::int64_t>(gate.get_debt(), 0);
+    gate.surplus_count = std::max<std::int64_t>(gate.get_count_difference(), 0);
     // A copy, because a new record invalidates `gate`.
     const GateRecord counter = gate;
     if (increase > 0)
-      match_adoptions(step, std::min(increase, -counter.get_debt()));
+      match_adoptions(step,
+                      std::min(increase, -counter.get_count_difference()));
     // The first value after an outage is at another phase of the cycle.
     if (increase > 0 && (counter.is_closed() || was_reset))
       send_reference_counts(step, !was_reset && !is_discontinuous);
-    if ((!counter.is_closed() || is_restored) && counter.get_debt() < -1) {
+    if ((!counter.is_closed() || is_restored) &&
+        counter.get_count_difference() < -1) {
       const std::int64_t end_count =
           counter.sensor_count + 1 + step.get_object().section.capacity;
       step.upsert_record<OutageRecord>(kCompletionGate).end_count = end_count;
@@ -426,9 +438,10 @@ bool changes_gate(const StateView& state, const SensorDefinition& sensor,
       reading.value.get_number() < gate->value) {
     return false;
   }
-  // A failover may admit a newer value of a bit before the resend.
+  // A resent 1 undoes only a resent 0. Any other 0 is newer than that 1.
   if (is_resend(sensor, SensorKind::kCycleComplete, reading) &&
-      reading.get_original_time() < gate->reading_time) {
+      reading.value.get_number() != 0 && !gate->is_value_resent &&
+      gate->status != GateStatus::kBadQuality) {
     return false;
   }
   if (sensor.timeout || gate->status == GateStatus::kBadQuality) return true;
@@ -439,7 +452,8 @@ bool changes_gate(const StateView& state, const SensorDefinition& sensor,
   if (sensor.kind == SensorKind::kCounter) {
     // The bound on the next increase needs the time of this sample, roughly.
     return reading.time - gate->reading_time > 2 * cycle_time ||
-           std::max<std::int64_t>(gate->get_debt(), 0) != gate->surplus_count;
+           std::max<std::int64_t>(gate->get_count_difference(), 0) !=
+               gate->surplus_count;
   }
   return gate->value != 0 &&
          (sensor.mode == SignalMode::kEvent ||
@@ -477,7 +491,7 @@ void apply_gate_reading(Step& step, const SensorDefinition& sensor,
       (kind == kReaderGate ? apply_sighting(step, sensor, reading.value)
                            : apply_completions(step, sensor, reading));
   GateRecord& gate = modify_gate(step, kind);
-  if (is_restated && kind == kCompletionGate) write_off_debt(gate);
+  if (is_restated && kind == kCompletionGate) discard_count_difference(gate);
   if (!keeps_reading_time) gate.reading_time = step.get_time();
   if (reports_part) {
     if (gate.sampling_interval == 0 &&
@@ -501,7 +515,7 @@ void apply_gate_reading(Step& step, const SensorDefinition& sensor,
 bool accept_completion(Step& step) {
   const GateRecord* const gate =
       find_closed_gate(step.get_view(), kCompletionGate);
-  if (gate == nullptr || gate->get_debt() < 0) return true;
+  if (gate == nullptr || gate->get_count_difference() < 0) return true;
   if (step.get_slot(0).is_awaiting_reading()) {
     step.modify_slot(0).stage = Stage::kLongOverdue;
     return false;
@@ -519,7 +533,7 @@ void count_completion(Step& step, bool is_pulled) {
   if (found == nullptr) return;
   GateRecord& gate = step.modify_record(found);
   ++gate.passed_count;
-  if (!gate.is_closed() || gate.get_debt() <= 0) return;
+  if (!gate.is_closed() || gate.get_count_difference() <= 0) return;
   gate.was_pulled |= is_pulled;
   count_contradiction(step, kCompletionGate);
 }
@@ -537,7 +551,7 @@ void count_passage(Step& step, PartId id) {
   if (is_forced) count_contradiction(step, kReaderGate);
 }
 
-void write_off_earlier_passages(Step& step, PartId id) {
+void discard_earlier_passages(Step& step, PartId id) {
   while (step.get_view().find_record<PassageRecord>()->id != id) {
     erase_passage(step, step.get_view().find_record<PassageRecord>());
   }
@@ -552,7 +566,7 @@ void confirm_passage(Step& step, PartId id) {
   }
 }
 
-void write_off_passage(Step& step, PartId id) {
+void discard_passage(Step& step, PartId id) {
   step.erase_record(step.get_view().find_record_by_id<PassageRecord>(id));
   ++modify_gate(step, kReaderGate).written_off_count;
   record_discrepancy(step, Discrepancy::kUnconfirmedPassage, id);
@@ -582,13 +596,14 @@ void uncount_completions(Step& step, std::int64_t count) {
   gate.passed_count -= count;
   // A completion bit, or a counter that was reset, has written them off.
   const std::int64_t written_off_count = std::max<std::int64_t>(
-      std::min({count, gate.written_off_count, -gate.get_debt()}), 0);
+      std::min({count, gate.written_off_count, -gate.get_count_difference()}),
+      0);
   gate.written_off_count -= written_off_count;
-  gate.surplus_count =
-      std::clamp<std::int64_t>(gate.get_debt(), 0, gate.surplus_count);
+  gate.surplus_count = std::clamp<std::int64_t>(gate.get_count_difference(), 0,
+                                                gate.surplus_count);
   if (const auto* former = step.get_view().find_record<FormerCountRecord>()) {
-    step.modify_record(former).debt -=
-        std::min(former->debt, written_off_count);
+    step.modify_record(former).count_difference -=
+        std::min(former->count_difference, written_off_count);
   }
 }
 
@@ -715,6 +730,7 @@ void end_tracking(Step& step) {
   step.erase_all_records<ClosedGateRecord>();
   step.erase_all_records<LevelRecord>();
   step.erase_all_records<LevelBiasRecord>();
+  step.erase_all_records<LevelMismatchRecord>();
   step.erase_all_records<MissingPartsRecord>();
   step.erase_all_records<ComponentDebtRecord>();
   step.erase_all_records<VerdictRecord>();

@@ -22,11 +22,11 @@ void apply_gate_reading(Step& step, const SensorDefinition& sensor,
                         const Reading& reading);
 
 // The parts that passed before `id` are no longer expected to be sighted.
-void write_off_earlier_passages(Step& step, PartId id);
+void discard_earlier_passages(Step& step, PartId id);
 // Matches the oldest sighting with the passage of `id`.
 void confirm_passage(Step& step, PartId id);
 // The part `id`, which has passed, is not expected to be sighted.
-void write_off_passage(Step& step, PartId id);
+void discard_passage(Step& step, PartId id);
 // `count` of the parts that have passed the gate did not exist.
 void uncount_passages(Step& step, std::int64_t count);
 void uncount_completions(Step& step, std::int64_t count);

@@ -213,7 +213,10 @@ bool is_surplus_part(const Step& step, const PartId& id) {
        state.find_record_by_id<SightedIdRecord>(id) != nullptr)) {
     return true;
   }
-  if (!step.get_object().is_main_flow_reader) return false;
+  // Where bodies can bypass this reader, only its own adoptions are a surplus.
+  if (!step.get_object().is_main_flow_reader &&
+      state.copy_record<SequenceRecord>().duplicate_count == 0)
+    return false;
   const bool is_anonymous = !is_real_id(step.get_plant(), id);
   if (is_anonymous && is_order_fixed(step)) return true;
   const auto* const record = state.find_record_by_id<OvertakenRecord>(id);

@@ -7,6 +7,7 @@
 #include "plant/tracking/contents.h"
 #include "plant/tracking/gates.h"
 #include "plant/tracking/missed_reads.h"
+#include "plant/tracking/report_rate.h"
 
 namespace twinwarp::plant {
 namespace {
@@ -42,7 +43,11 @@ struct WithdrawalMessage {
   MessageKind kind = MessageKind::kWithdrawal;
   Direction direction = Direction::kDownstream;
   std::uint16_t link = 0;
-  std::uint16_t reserved = 0;
+  // With kAdoptionReport: whether the section's content is undetermined.
+  bool is_initial = false;
+  // With kAdoptionReport: whether it ends at a split, which the report also
+  // reaches through another branch.
+  bool is_copy = false;
   // Selects the input of a merge.
   std::uint8_t turn = 0;
   // With kToReader: the kind of ID that the withdrawn part had.
@@ -97,7 +102,7 @@ std::int64_t count_passages(const Step& step, bool has_real_id) {
 // Without a known debt, each part that has passed unsighted counts as a body.
 std::int64_t count_unread_bodies(const Step& step) {
   const OutageRecord outage = get_outage(step);
-  if (outage.has_debt) return outage.unread_count;
+  if (outage.has_difference) return outage.unread_count;
   return get_reader(step).written_off_count +
          static_cast<std::int64_t>(
              step.get_view().count_records<PassageRecord>());
@@ -126,7 +131,7 @@ void add_skipped_counts(Step& step, int skipped_count) {
   outage.missing_count += skipped_count;
 }
 
-void forward_upstream(Step& step, WithdrawalMessage message) {
+Links list_main_inputs(const Step& step) {
   Links links;
   for (const Link& link : step.get_object().inputs) {
     const ObjectDefinition& peer = step.get_plant().objects[link.peer];
@@ -134,6 +139,20 @@ void forward_upstream(Step& step, WithdrawalMessage message) {
         can_forward_correction(step.get_object(), peer, true))
       links.push_back(link);
   }
+  return links;
+}
+
+void forward_adoption_report(Step& step, WithdrawalMessage message) {
+  const Links links = list_main_inputs(step);
+  for (std::size_t index = 0; index < links.size(); ++index) {
+    step.send_message(links[(index + message.turn) % links.size()].peer, 0,
+                      message);
+    message.is_copy = true;
+  }
+}
+
+void forward_upstream(Step& step, WithdrawalMessage message) {
+  const Links links = list_main_inputs(step);
   std::int64_t count = message.count;
   for (auto index = std::ssize(links); index > 0; --index) {
     const Link& link = links[(index + message.turn) % links.size()];
@@ -193,11 +212,23 @@ void handle_upstream_withdrawal(Step& step, const WithdrawalMessage& message) {
   }
 }
 
+// Whether the counter `gate` has reported single jobs, and is two cycles late.
+// Otherwise several jobs in one sample do not show that it was frozen.
+bool has_fallen_silent(const Step& step, const GateRecord& gate) {
+  return gate.sensor_count > 0 && gate.sampling_interval == 0 &&
+         step.get_time() - gate.increase_time >
+             3 * get_part_interval(step.get_object(), step.get_parameters());
+}
+
 void handle_adoption_report(Step& step, const WithdrawalMessage& message) {
   const ObjectDefinition& object = step.get_object();
+  if (message.is_copy && object.count_regular_outputs() > 1) return;
   if (!object.has_completion_sensor && !object.has_body_id_sensor)
-    return forward_upstream(step, message);
-  if (find_closed_gate(step.get_view(), kCompletionGate) == nullptr) return;
+    return forward_adoption_report(step, message);
+  const auto* const gate = find_closed_gate(step.get_view(), kCompletionGate);
+  if (gate == nullptr ||
+      (message.is_initial && !has_fallen_silent(step, *gate)))
+    return;
   auto& lag = step.upsert_record<CounterLagRecord>();
   // The parts of late jobs are behind their true positions until they arrive.
   if (lag.late_count > 0 &&
@@ -262,16 +293,18 @@ void set_unread_count(Step& step, std::int64_t count,
                       std::int64_t uncertainty) {
   const GateRecord gate = get_reader(step);
   const std::int64_t unsighted_count = gate.passed_count - gate.sensor_count;
-  const std::int64_t debt = std::max(unsighted_count - count, -kMaxUnreadCount);
+  const std::int64_t count_difference =
+      std::max(unsighted_count - count, -kMaxUnreadCount);
   OutageRecord& outage = modify_outage(step);
-  outage.unread_count = unsighted_count - debt;
+  outage.unread_count = unsighted_count - count_difference;
   outage.uncertainty = uncertainty;
-  outage.has_debt = true;
-  outage.end_count = gate.sensor_count + std::abs(debt) + kMaxRecoveryCount;
+  outage.has_difference = true;
+  outage.end_count =
+      gate.sensor_count + std::abs(count_difference) + kMaxRecoveryCount;
   // Bodies with a real ID are the oldest passages. They wait to be sighted.
   const std::int64_t surplus =
-      std::max(debt - count_passages(step, true),
-               std::min(debt, count_passages(step, false)));
+      std::max(count_difference - count_passages(step, true),
+               std::min(count_difference, count_passages(step, false)));
   if (surplus <= 0 ||
       (outage.has_passed_bodies && count_passages(step, false) == 0))
     return;
@@ -352,7 +385,7 @@ void begin_reader_outage(Step& step) {
   outage.end_count = kUnlimitedCount;
   if (!is_repeated) outage.uncertainty = outage.missing_count = 0;
   outage.sequence_length = 0;
-  outage.has_debt = false;
+  outage.has_difference = false;
 }
 
 void end_reader_outage(Step& step, bool is_unchanged) {
@@ -389,9 +422,9 @@ bool is_recovering(const Step& step, GateKind kind) {
              kMaxSequenceLength + count_section_slots(step);
 }
 
-std::optional<std::int64_t> find_outage_debt(const Step& step) {
+std::optional<std::int64_t> find_outage_difference(const Step& step) {
   const OutageRecord outage = get_outage(step);
-  if (!outage.has_debt || !is_recovering(step, kReaderGate))
+  if (!outage.has_difference || !is_recovering(step, kReaderGate))
     return std::nullopt;
   const GateRecord gate = get_reader(step);
   const auto later_count = static_cast<std::int64_t>(
@@ -414,11 +447,11 @@ void confirm_sequence(Step& step, bool has_passed_early) {
     outage.uncertainty = 0;
     if (has_passed_early)
       return set_unread_count(step, get_reader(step).written_off_count, 0);
-    outage.has_debt = false;
+    outage.has_difference = false;
   }
   // Until then, the previous reader may still make its own correction.
   if (++outage.sequence_length < kMaxSequenceLength) return;
-  outage.has_debt = outage.awaits_estimate = false;
+  outage.has_difference = outage.awaits_estimate = false;
   // The IDs have set the content of the section. What remains of the balance is
   // an error in the flow through this reader, or else through the previous one.
   const std::int64_t error = -std::exchange(outage.missing_count, 0);
@@ -437,9 +470,10 @@ void confirm_sequence(Step& step, bool has_passed_early) {
   }
 }
 
-void end_settled_debt(Step& step) {
-  if (get_outage(step).has_debt && find_outage_debt(step).value_or(0) == 0)
-    modify_outage(step).has_debt = false;
+void clear_settled_difference(Step& step) {
+  if (get_outage(step).has_difference &&
+      find_outage_difference(step).value_or(0) == 0)
+    modify_outage(step).has_difference = false;
 }
 
 bool has_settled_gate(const Step& step) {
@@ -449,7 +483,7 @@ bool has_settled_gate(const Step& step) {
       (awaits_estimate(step) ||
        state.find_record<SequenceRecord>() != nullptr ||
        std::abs(get_outage(step).missing_count +
-                find_outage_debt(step).value_or(0)) > 1)) {
+                find_outage_difference(step).value_or(0)) > 1)) {
     return false;
   }
   const GateRecord* const counter = find_closed_gate(state, kCompletionGate);
@@ -458,15 +492,16 @@ bool has_settled_gate(const Step& step) {
 
 bool may_lack_passages(const Step& step) {
   const OutageRecord outage = get_outage(step);
-  return outage.has_debt ? find_outage_debt(step).value_or(0) < 0
-                         : awaits_estimate(step) && outage.uncertainty > 0;
+  return outage.has_difference
+             ? find_outage_difference(step).value_or(0) < 0
+             : awaits_estimate(step) && outage.uncertainty > 0;
 }
 
 bool discard_estimate(Step& step) {
-  if (find_outage_debt(step).value_or(0) >= -1 ||
+  if (find_outage_difference(step).value_or(0) >= -1 ||
       get_outage(step).uncertainty == 0)
     return false;
-  modify_outage(step).has_debt = false;
+  modify_outage(step).has_difference = false;
   return true;
 }
 
@@ -505,11 +540,12 @@ void move_surplus_upstream(Step& step) {
 void report_adoption(Step& step) {
   const auto turn = static_cast<std::uint8_t>(
       step.get_view().copy_record<TotalsRecord>().adopted_units);
-  forward_upstream(step,
-                   {.direction = Direction::kAdoptionReport,
-                    .turn = turn,
-                    .count = 1,
-                    .travel_time = step.get_object().section.travel_time});
+  forward_adoption_report(
+      step, {.direction = Direction::kAdoptionReport,
+             .is_initial = is_content_undetermined(step, kCompletionGate),
+             .turn = turn,
+             .count = 1,
+             .travel_time = step.get_object().section.travel_time});
 }
 
 void match_adoptions(Step& step, std::int64_t job_count) {

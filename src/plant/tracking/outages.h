@@ -42,13 +42,13 @@ bool is_recovering(const Step& step, GateKind kind);
 // Returns the parts that have passed this reader, minus the bodies up to that
 // of its oldest sighting. Returns nothing unless an outage has left such a
 // debt.
-std::optional<std::int64_t> find_outage_debt(const Step& step);
+std::optional<std::int64_t> find_outage_difference(const Step& step);
 
 // Called when a sighting has been matched with a part that already had its ID.
 // `has_passed_early` is whether that part had passed before the sighting.
 void confirm_sequence(Step& step, bool has_passed_early);
 // Called after each match.
-void end_settled_debt(Step& step);
+void clear_settled_difference(Step& step);
 
 // Whether this object has a closed gate, and no debt beyond one part.
 bool has_settled_gate(const Step& step);
@@ -70,8 +70,8 @@ void return_unaccounted_part(Step& step);
 // Lets the previous counter pass one more part; see SurplusRecord.
 void move_surplus_upstream(Step& step);
 
-// Tells the previous counter that this one adopts a part of a presumed initial
-// queue. Only its next increase shows whether it has stopped or was frozen.
+// Tells each previous counter that this one adopts a part. Only their next
+// increase shows whether they have stopped or were frozen.
 void report_adoption(Step& step);
 // Matches those parts with an increase that leaves `job_count` new jobs to end.
 void match_adoptions(Step& step, std::int64_t job_count);

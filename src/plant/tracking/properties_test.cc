@@ -245,9 +245,10 @@ class PropertyRun {
     const StateView state(snapshot.objects[object].bytes);
     const SensorKind kind = plant_.sensors[gate.sensor].kind;
     if (kind == SensorKind::kBodyId) {
-      ASSERT_EQ(gate.get_debt(), static_cast<std::int64_t>(
-                                     state.count_records<PassageRecord>() -
-                                     state.count_records<SightingRecord>()));
+      ASSERT_EQ(
+          gate.get_count_difference(),
+          static_cast<std::int64_t>(state.count_records<PassageRecord>() -
+                                    state.count_records<SightingRecord>()));
     }
     if (kind != SensorKind::kCounter) return;
     double value = 0;

@@ -76,7 +76,9 @@ bool is_retry_pending(Step& step) {
 std::int64_t count_backlog(Step& step) {
   const auto* const gate =
       step.get_view().find_record<GateRecord>(kCompletionGate);
-  return gate != nullptr ? std::max<std::int64_t>(-gate->get_debt(), 0) : 0;
+  return gate != nullptr
+             ? std::max<std::int64_t>(-gate->get_count_difference(), 0)
+             : 0;
 }
 
 // Requires: there is a sighting.
@@ -154,8 +156,8 @@ void confirm_sighting(Step& step, PartId passed_id) {
   // A failed read or a single unknown ID may be for an earlier passage.
   // So may the next ID, if the order changes behind an outage.
   if ((sighting.stage <= SightingStage::kLocated || !is_in_sequence(step)) &&
-      (find_outage_debt(step).value_or(0) <= 0 || is_order_fixed(step))) {
-    write_off_earlier_passages(step, passed_id);
+      (find_outage_difference(step).value_or(0) <= 0 || is_order_fixed(step))) {
+    discard_earlier_passages(step, passed_id);
   }
   if (is_in_order &&
       (sighting.stage == SightingStage::kNew || is_order_restored(step))) {
@@ -165,7 +167,7 @@ void confirm_sighting(Step& step, PartId passed_id) {
                                  .find_record_by_id<PassageRecord>(passed_id)
                                  ->was_forced == 0);
   }
-  end_settled_debt(step);
+  clear_settled_difference(step);
   record_sighted_id(step, sighting.id);
   confirm_passage(step, passed_id);
   reset_attempt(step);
@@ -196,7 +198,7 @@ void handle_failed_pull(Step& step) {
   if (can_enter_part(step, is_for_sighting)) {
     if (is_for_sighting) return mark_adoptable(step);
     step.upsert_record<MissingPartsRecord>().count = 1;
-    if (!is_content_undetermined(step, kCompletionGate)) report_adoption(step);
+    report_adoption(step);
   } else if (!is_for_sighting) {
     discard_evidence(step, kCompletionGate);
     record_discrepancy(step, Discrepancy::kEarlyCompletion);
@@ -250,17 +252,79 @@ bool await_other_sensors(Step& step) {
   return true;
 }
 
-// Whether a pull for a known body would cross the previous gate, although the
-// model may have sent that body into another branch.
-bool may_have_bypassed_reader(Step& step, const SearchResult& result) {
+// Whether the model may have sent the sighted, known body into another branch.
+bool may_have_bypassed_reader(Step& step) {
   const auto sighting = step.get_view().copy_record<SightingRecord>();
-  return result.kind == SearchKind::kPull &&
-         result.next_level == Level::kGate &&
-         modify_attempt(step).is_for_sighting &&
-         (!step.get_object().is_main_flow_reader ||
+  return (!step.get_object().is_main_flow_reader ||
           step.get_object().has_rework_output) &&
          sighting.stage == SightingStage::kKnown &&
          sighting.holder != kNoObject;
+}
+
+// Repeats a search that has found nothing at its next level.
+void escalate_search(Step& step, const SearchResult& result) {
+  if (result.next_level == Level::kNone)
+    return handle_failed_search(step, result.kind);
+  if (result.next_level < Level::kSideBranch || !await_other_sensors(step))
+    modify_attempt(step).level = result.next_level;
+}
+
+// Before a push contradicts a gate, weaker evidence yields.
+void escalate_push(Step& step, const SearchResult& result) {
+  if (result.next_level < Level::kSparseGate)
+    return escalate_search(step, result);
+  if (step.get_view().find_record<MissingPartsRecord>() != nullptr) {
+    withdraw_surplus_bodies(step);
+    return reset_attempt(step);
+  }
+  if (discard_estimate(step)) return reset_attempt(step);
+  if (result.next_level < Level::kGate || result.next_level == Level::kNone ||
+      !is_counter_ahead_of_ids(step)) {
+    return escalate_search(step, result);
+  }
+  if (await_other_sensors(step)) return;
+  skip_count(step);
+  record_discrepancy(step, Discrepancy::kEarlyCompletion);
+  reset_attempt(step);
+}
+
+// Whether completions have waited long enough for a part; see kMaxBacklogCount.
+bool is_backlog_overdue(Step& step) {
+  const AttemptRecord attempt = modify_attempt(step);
+  return count_backlog(step) > kMaxBacklogCount ||
+         (attempt.failure_count > 0 &&
+          step.get_time() - attempt.first_failure_time >= kMaxBacklogTime);
+}
+
+// Before a pull contradicts a gate, the modeled content and routing yield.
+void escalate_pull(Step& step, const SearchResult& result) {
+  if (result.next_level < Level::kGate) return escalate_search(step, result);
+  const bool is_for_sighting = modify_attempt(step).is_for_sighting;
+  if (result.next_level == Level::kGate && can_move_surplus(step)) {
+    if (!await_other_sensors(step)) move_surplus_upstream(step);
+    return;
+  }
+  if (can_enter_part(step, is_for_sighting) ||
+      (is_for_sighting && needs_anonymous_part(step))) {
+    if (is_for_sighting || !await_other_sensors(step))
+      handle_failed_search(step, result.kind);
+    return;
+  }
+  if (result.next_level == Level::kPartCount) {
+    if (is_for_sighting) return handle_failed_search(step, result.kind);
+    if (!is_backlog_overdue(step)) return schedule_retry(step);
+  }
+  if (result.next_level == Level::kGate && is_for_sighting &&
+      may_have_bypassed_reader(step)) {
+    if (await_other_sensors(step)) {
+      // The body may move meanwhile, so the retry looks it up again.
+      modify_sighting(step).stage = SightingStage::kNew;
+      return;
+    }
+    if (!is_upstream_object(step, modify_sighting(step).holder))
+      return handle_failed_search(step, result.kind);
+  }
+  escalate_search(step, result);
 }
 
 void apply_search_result(Step& step, const SearchResult& result) {
@@ -274,61 +338,19 @@ void apply_search_result(Step& step, const SearchResult& result) {
     }
     return reset_attempt(step);
   }
-  const AttemptRecord attempt = modify_attempt(step);
-  const bool is_inconclusive = result.outcome == SearchOutcome::kInconclusive;
-  if (is_inconclusive && (attempt.failure_count < kQuickAttemptCount ||
-                          result.next_level > Level::kGate)) {
+  if (result.outcome == SearchOutcome::kInconclusive &&
+      (modify_attempt(step).failure_count < kQuickAttemptCount ||
+       result.next_level > Level::kGate)) {
     return schedule_retry(step);
   }
-  if (result.kind == SearchKind::kPush &&
-      result.next_level >= Level::kSparseGate &&
-      (step.get_view().find_record<MissingPartsRecord>() != nullptr ||
-       discard_estimate(step))) {
-    // Neither a level nor an estimate outweighs a gate.
-    step.erase_all_records<MissingPartsRecord>();
-    return reset_attempt(step);
+  switch (result.kind) {
+    case SearchKind::kPull:
+      return escalate_pull(step, result);
+    case SearchKind::kPush:
+      return escalate_push(step, result);
+    case SearchKind::kName:
+      return escalate_search(step, result);
   }
-  if (result.kind == SearchKind::kPull && result.next_level == Level::kGate &&
-      can_move_surplus(step)) {
-    if (!await_other_sensors(step)) move_surplus_upstream(step);
-    return;
-  }
-  if (result.kind == SearchKind::kPull && result.next_level >= Level::kGate &&
-      (can_enter_part(step, attempt.is_for_sighting) ||
-       (attempt.is_for_sighting && needs_anonymous_part(step)))) {
-    if (!attempt.is_for_sighting && await_other_sensors(step)) return;
-    return handle_failed_search(step, result.kind);
-  }
-  if (result.kind == SearchKind::kPull &&
-      result.next_level == Level::kPartCount) {
-    if (attempt.is_for_sighting) return handle_failed_search(step, result.kind);
-    const bool has_waited =
-        attempt.failure_count > 0 &&
-        step.get_time() - attempt.first_failure_time >= kMaxBacklogTime;
-    if (!has_waited && count_backlog(step) <= kMaxBacklogCount) {
-      return schedule_retry(step);
-    }
-  }
-  if (result.next_level == Level::kNone) {
-    return handle_failed_search(step, result.kind);
-  }
-  const bool may_have_bypassed = may_have_bypassed_reader(step, result);
-  if (result.next_level >= Level::kSideBranch && await_other_sensors(step)) {
-    // The body may move meanwhile, so the retry looks it up again.
-    if (may_have_bypassed) modify_sighting(step).stage = SightingStage::kNew;
-    return;
-  }
-  if (may_have_bypassed &&
-      !is_upstream_object(step, modify_sighting(step).holder)) {
-    return handle_failed_search(step, result.kind);
-  }
-  if (result.kind == SearchKind::kPush && result.next_level >= Level::kGate &&
-      is_counter_ahead_of_ids(step)) {
-    skip_count(step);
-    record_discrepancy(step, Discrepancy::kEarlyCompletion);
-    return reset_attempt(step);
-  }
-  modify_attempt(step).level = result.next_level;
 }
 
 // Within one LP, only a backlog of more than a burst is charged. It still moves
@@ -343,9 +365,7 @@ Duration get_search_charge(Step& step, const SearchResult& result) {
                       kMinSearchesPerPart);
 }
 
-void handle_search_result(Step& step, const SearchResult& result) {
-  apply_search_result(step, result);
-  const Duration charge = get_search_charge(step, result);
+void charge_requests(Step& step, Duration charge) {
   if (charge == 0) return;
   const Time now = step.get_time();
   AttemptRecord& attempt = modify_attempt(step);
@@ -354,6 +374,24 @@ void handle_search_result(Step& step, const SearchResult& result) {
   if (resume_time <= now) return;
   step.send_message(step.get_index(), resume_time - now,
                     {.kind = MessageKind::kTrackingTimer});
+}
+
+void handle_search_result(Step& step, const SearchResult& result) {
+  apply_search_result(step, result);
+  charge_requests(step, get_search_charge(step, result));
+}
+
+// Charges a claim and its lookup. A sighting of the expected body needs no
+// claim, so only conflicts are limited.
+void charge_claim(Step& step, const SightingRecord& sighting) {
+  const PlantDefinition& plant = step.get_plant();
+  Duration charge = 0;
+  for (const ObjectIndex receiver :
+       {get_home_object(plant, sighting.id), sighting.holder}) {
+    if (plant.objects[receiver].lp != plant.objects[step.get_index()].lp)
+      charge += kCrossingTime;
+  }
+  charge_requests(step, charge);
 }
 
 // The functions that return bool return whether they have done something.
@@ -440,6 +478,7 @@ bool request_claim(Step& step, std::optional<std::uint32_t> position) {
     return request_lookup(step, sighting.id);
   }
   modify_sighting(step).stage = SightingStage::kKnown;
+  charge_claim(step, sighting);
   step.set_tracking_flag(kIsLocked, true);
   send_claim(
       step, sighting.holder, sighting.id, position,
@@ -562,7 +601,7 @@ bool serve_source_sighting(Step& step, SightingRecord sighting) {
     return true;
   }
   discard_source_part(step);
-  if (find_outage_debt(step).value_or(0) < -1 && has_free_slot(step)) {
+  if (find_outage_difference(step).value_or(0) < -1 && has_free_slot(step)) {
     enter_part(step, create_next_id(step));
     return true;
   }
@@ -620,13 +659,13 @@ bool match_sighting(Step& step, const SightingRecord& sighting) {
   }
   if (position && sighting.stage != SightingStage::kAdoptable) {
     const PartId id = step.get_slot(*position).part.id;
-    if (find_outage_debt(step).value_or(0) < 0) {
-      write_off_passage(step, id);
+    if (find_outage_difference(step).value_or(0) < 0) {
+      discard_passage(step, id);
       return true;
     }
     if (is_presumed_missed(step, id)) {
       erase_overtaken_record(step, id);
-      write_off_passage(step, id);
+      discard_passage(step, id);
       count_missed_read(step);
       return true;
     }
@@ -640,17 +679,18 @@ bool match_after_outage(Step& step, const SightingRecord& sighting) {
   step.upsert_record<OutageRecord>(kReaderGate).has_passed_bodies = false;
   const StateView state = step.get_view();
   const std::optional<std::uint32_t> position = find_unsighted_part(step);
-  const std::optional<std::int64_t> debt = find_outage_debt(step);
+  const std::optional<std::int64_t> count_difference =
+      find_outage_difference(step);
   // Behind another reader, the IDs set the content instead.
   const std::int64_t missing_count =
       state.find_record<SequenceRecord>() == nullptr
           ? state.copy_record<OutageRecord>(kReaderGate).missing_count
           : 0;
   const auto* const oldest = state.find_record<PassageRecord>();
-  if (debt && *debt < (position ? 0 : -1)) {
+  if (count_difference && *count_difference < (position ? 0 : -1)) {
     if (!position) return fetch_part(step, sighting);
-    write_off_passage(step, step.get_slot(*position).part.id);
-  } else if (debt && *debt >= 0 && oldest != nullptr &&
+    discard_passage(step, step.get_slot(*position).part.id);
+  } else if (count_difference && *count_difference >= 0 && oldest != nullptr &&
              is_real_id(step.get_plant(), oldest->id)) {
     // The line is catching up with the bodies that have passed.
     const PartId id = oldest->id;
@@ -746,6 +786,8 @@ bool reconcile_evidence(Step& step) {
       if (step.get_object().type == ObjectType::kAssembly) {
         settle_component_debts(step);
       }
+      if (step.is_live() && step.get_object().type >= ObjectType::kBuffer)
+        check_level_mismatch(step);
       return true;
     }
   }

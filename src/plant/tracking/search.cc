@@ -52,7 +52,7 @@ Level get_exit_level(Step& step) {
   if (gate == nullptr || has_finished_part(step)) {
     return get_stoppage_level(step);
   }
-  if (gate->get_debt() < 0) return Level::kPrediction;
+  if (gate->get_count_difference() < 0) return Level::kPrediction;
   return gate->sampling_interval > 0 || gate->sensor_count == 0
              ? Level::kSparseGate
              : Level::kGate;
@@ -104,8 +104,13 @@ bool exceeds_limit(Step& step, const SearchRecord& search) {
     const PartId& id = step.get_slot(0).part.id;
     // When an unread part left its source is only a guess.
     if (is_unread_id(id)) return false;
+    // A body that only the model has sent to repair has shipped, so its part
+    // can be a new body.
+    const bool is_sampled_repair =
+        step.get_slot(0).part.is_reworked &&
+        step.get_plant().objects[search.origin].section.is_rework_sampled;
     if (std::bit_cast<PullLimit>(search.argument).needs_anonymous_part != 0 &&
-        is_real_id(step.get_plant(), id))
+        is_real_id(step.get_plant(), id) && !is_sampled_repair)
       return true;
   }
   const PullLimit limit = compute_remaining_limit(step, search);
@@ -251,7 +256,7 @@ std::optional<Outcome> evict_part(Step& step, SearchRecord& search) {
     }
     const auto* const gate = find_closed_gate(step.get_view(), kCompletionGate);
     if (!is_origin(search) && gate != nullptr && gate->surplus_count > 0 &&
-        gate->get_debt() > 0 && !has_finished_part(step)) {
+        gate->get_count_difference() > 0 && !has_finished_part(step)) {
       if (!check_level(search, Level::kPartCount)) return Outcome::kNotFound;
       --step.modify_record(gate).surplus_count;
       balance_content(step, 1, PartId(step.get_slot(0).part.id));

@@ -1,5 +1,6 @@
 #include "plant/tracking/splits.h"
 
+#include "plant/flow/routing.h"
 #include "plant/tracking/contents.h"
 #include "plant/tracking/search.h"
 
@@ -74,17 +75,31 @@ void record_idle_branch(Step& step, std::size_t output) {
   step.upsert_record<IdleBranchRecord>(output).time = step.get_time();
 }
 
+void record_overtaken_queue(Step& step, ObjectIndex reader,
+                            std::uint32_t position) {
+  if (step.get_plant().objects[reader].section.split != step.get_index())
+    return;
+  const std::uint64_t routed_count =
+      count_routed_parts(step.get_object(), step.get_view()) + position + 1;
+  step.set_tracking_flag(kIsTracked, true);
+  step.upsert_record<OvertakenQueueRecord>().routed_count = routed_count;
+}
+
 std::optional<std::size_t> divert_part(Step& step, const Slot& slot,
                                        std::size_t output) {
   const auto* const idle =
       step.get_view().find_record<IdleBranchRecord>(output);
-  if (idle == nullptr || idle->time < slot.arrival_time) return std::nullopt;
   const ObjectDefinition& object = step.get_object();
+  const bool is_overtaken =
+      count_routed_parts(object, step.get_view()) <
+      step.get_view().copy_record<OvertakenQueueRecord>().routed_count;
+  if (!is_overtaken && (idle == nullptr || idle->time < slot.arrival_time))
+    return std::nullopt;
   for (std::size_t other = 0; other < object.count_regular_outputs(); ++other) {
     if (!step.get_output(other).has_usable_credit() ||
         step.get_plant().objects[object.outputs[other].peer].is_in_side_branch)
       continue;
-    step.modify_record(idle) = {};
+    if (idle != nullptr) step.modify_record(idle) = {};
     return other;
   }
   return std::nullopt;
@@ -92,6 +107,7 @@ std::optional<std::size_t> divert_part(Step& step, const Slot& slot,
 
 void erase_split_records(Step& step) {
   step.erase_all_records<IdleBranchRecord>();
+  step.erase_all_records<OvertakenQueueRecord>();
   step.erase_all_records<VacancyReportRecord>();
   step.erase_all_records<VacantReaderRecord>();
 }

@@ -28,6 +28,10 @@ void report_idle_branch(Step& step, GateKind kind);
 // Handles kIdleBranch.
 void record_idle_branch(Step& step, std::size_t output);
 
+// Called when `reader` has sighted the body that was at `position` here.
+void record_overtaken_queue(Step& step, ObjectIndex reader,
+                            std::uint32_t position);
+
 // Erases what this object has reported and received. Requires: all objects do
 // so in this instant.
 void erase_split_records(Step& step);

@@ -29,7 +29,7 @@ void forward_probe(Step& step, SilenceProbe probe) {
 
 // The station is down until a probe returns, which it does in the same instant.
 // The probes repeat at growing intervals, because the other stop may end first.
-Outlook probe_neighbors(Step& step, Time increase_time) {
+ActivityPrediction probe_neighbors(Step& step, Time increase_time) {
   const Time now = step.get_time();
   const Duration cycle_time = step.get_parameters().process_time.mean;
   auto& silence = step.upsert_record<SilenceRecord>();
@@ -62,18 +62,19 @@ bool explains_silence(Step& step, const SilenceProbe& probe) {
                                            : lead >= -tolerance;
 }
 
-Outlook get_overtime_outlook(const Step& step, Outlook outlook) {
+ActivityPrediction predict_overtime_activity(const Step& step,
+                                             ActivityPrediction prediction) {
   const Time now = step.get_time();
   const Time work_end_time =
       step.get_view().copy_record<OvertimeRecord>().work_end_time;
   const Time end_time =
       work_end_time +
       std::max(2 * step.get_parameters().process_time.mean, kMinOvertimeGap);
-  if (end_time <= now) return outlook;
+  if (end_time <= now) return prediction;
   const bool is_working = now < work_end_time;
-  return {
-      is_working ? Activity::kWorking : Activity::kStarved,
-      std::min(outlook.delay, (is_working ? work_end_time : end_time) - now)};
+  return {is_working ? Activity::kWorking : Activity::kStarved,
+          std::min(prediction.delay,
+                   (is_working ? work_end_time : end_time) - now)};
 }
 
 // Returns the activity of a gate's station that has a part, from its own
@@ -140,32 +141,34 @@ void handle_silence_probe(Step& step, SilenceProbe probe) {
   }
 }
 
-Outlook revise_outlook(Step& step, Outlook outlook) {
+ActivityPrediction revise_prediction(Step& step,
+                                     ActivityPrediction prediction) {
   const Core& core = step.get_core();
-  if (core.has_condition(kOffShift)) return get_overtime_outlook(step, outlook);
+  if (core.has_condition(kOffShift))
+    return predict_overtime_activity(step, prediction);
   const GateRecord* const gate =
       find_closed_gate(step.get_view(), kCompletionGate);
   if (gate == nullptr ||
       (core.has_condition(kStopped) && !is_only_not_running(step)))
-    return outlook;
-  outlook.activity = core.part_count == 0
-                         ? Activity::kStarved
-                         : classify_job(step, *gate, outlook.activity);
+    return prediction;
+  prediction.activity = core.part_count == 0
+                            ? Activity::kStarved
+                            : classify_job(step, *gate, prediction.activity);
   const Time work_end_time =
       step.get_view().copy_record<SkippedWorkRecord>().work_end_time;
-  if (outlook.activity == Activity::kStarved &&
+  if (prediction.activity == Activity::kStarved &&
       step.get_time() < work_end_time) {
-    outlook = {Activity::kWorking,
-               std::min(outlook.delay, work_end_time - step.get_time())};
+    prediction = {Activity::kWorking,
+                  std::min(prediction.delay, work_end_time - step.get_time())};
   }
-  if (outlook.activity != Activity::kDown) {
+  if (prediction.activity != Activity::kDown) {
     step.erase_all_records<SilenceRecord>();
-    return outlook;
+    return prediction;
   }
-  outlook = probe_neighbors(step, gate->increase_time);
-  if (outlook.activity == Activity::kDown)
-    outlook.activity = classify_unexplained_silence(step);
-  return outlook;
+  prediction = probe_neighbors(step, gate->increase_time);
+  if (prediction.activity == Activity::kDown)
+    prediction.activity = classify_unexplained_silence(step);
+  return prediction;
 }
 
 bool is_only_not_running(const Step& step) {

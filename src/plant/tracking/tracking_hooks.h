@@ -178,8 +178,8 @@ std::optional<std::size_t> divert_part(Step& step, const Slot& slot,
 // Whether a part could leave. Merges and readers grant no credit in advance, so
 // they count as free.
 bool has_space(const Step& step);
-// Corrects the model's `outlook` for a tracked object.
-Outlook revise_outlook(Step& step, Outlook outlook);
+// Corrects the model's `prediction` for a tracked object.
+ActivityPrediction revise_prediction(Step& step, ActivityPrediction prediction);
 // Whether the object is stopped, and only by `running` sensors.
 bool is_only_not_running(const Step& step);
 // Whether it also has a closed completion gate. It then admits a part, because

@@ -96,6 +96,20 @@ struct LevelBiasRecord {
   std::int64_t reading_count = 0;
 };
 
+// Exists while the modeled parts differ from LevelRecord::count by more than
+// the timing of the model explains.
+struct LevelMismatchRecord {
+  static constexpr RecordKind kKind = RecordKind::kLevelMismatch;
+
+  Time start_time = 0;
+  // When the next correction is due.
+  Time correction_time = 0;
+  // Like LevelRecord::difference, since the last correction.
+  std::int32_t difference = 0;
+  // The corrections that have not ended the mismatch.
+  std::uint32_t attempt_count = 0;
+};
+
 // The object revokes its credits, and then adopts parts until it has `count`.
 struct MissingPartsRecord {
   static constexpr RecordKind kKind = RecordKind::kMissingParts;
@@ -163,8 +177,8 @@ inline constexpr std::array<std::string_view, 4> kGateStatusNames = {
 struct GateRecord {
   static constexpr RecordKind kKind = RecordKind::kGate;
 
-  // Negative while evidence waits for parts.
-  std::int64_t get_debt() const {
+  // The gate's "debt" in answers. Negative while evidence waits for parts.
+  std::int64_t get_count_difference() const {
     return passed_count - sensor_count - written_off_count;
   }
   bool is_closed() const { return status == GateStatus::kClosed; }
@@ -202,7 +216,9 @@ struct GateRecord {
   bool is_level = false;
   // Whether a part has been pulled through since increase_time.
   bool was_pulled = false;
-  std::array<std::uint8_t, 4> reserved{};
+  // Whether a resend has set the `value` of a completion bit.
+  bool is_value_resent = false;
+  std::array<std::uint8_t, 3> reserved{};
 };
 
 // See plant/tracking/report_rate.h. The key is the GateKind.
@@ -221,7 +237,7 @@ struct FormerCountRecord {
   double value = 0;
   Time time = 0;
   // The debt that the discontinuity wrote off.
-  std::int64_t debt = 0;
+  std::int64_t count_difference = 0;
 };
 
 // Of a counter that has reported several jobs at once, or whose next counter
@@ -255,7 +271,7 @@ struct OutageRecord {
 
   // The GateRecord::sensor_count from which the outage explains no discrepancy.
   std::int64_t end_count = 0;
-  // With `has_debt`: all bodies that have passed this reader unsighted.
+  // With `has_difference`: all bodies that have passed this reader unsighted.
   std::int64_t unread_count = 0;
   // The parts that this reader has withdrawn, minus those that it has adopted.
   // Unless a flow is wrong, its section lacks that many.
@@ -269,7 +285,7 @@ struct OutageRecord {
   // Core::work_clock at the first sighting, and when the outage began.
   Duration first_clock = 0;
   Duration release_clock = 0;
-  bool has_debt = false;
+  bool has_difference = false;
   bool has_offset = false;
   // Whether the next reference count is the first after the outage.
   bool awaits_estimate = false;
@@ -542,6 +558,15 @@ struct IdleBranchRecord {
   static constexpr RecordKind kKind = RecordKind::kIdleBranch;
 
   Time time = kMinTime;
+};
+
+// On a split: the reader of a branch has sighted a body that was queued here.
+// The parts that were ahead of it have left by other branches.
+struct OvertakenQueueRecord {
+  static constexpr RecordKind kKind = RecordKind::kOvertakenQueue;
+
+  // The result of count_routed_parts once they have left the model too.
+  std::uint64_t routed_count = 0;
 };
 
 // What a reader can exchange between two parts.

@@ -56,7 +56,6 @@ def test_twin_ships_the_true_output_and_invents_no_body(seed, tmp_path):
     assert -TOLERANCE - late_count <= output_error <= TOLERANCE
 
 
-@KNOWN_ISSUE
 @pytest.mark.parametrize(
     "seed",
     [
@@ -65,12 +64,9 @@ def test_twin_ships_the_true_output_and_invents_no_body(seed, tmp_path):
     ],
 )
 def test_sampled_routing_leaves_no_wrong_queue(seed, tmp_path):
-    job_count, output_error, _ = compare_output(seed, tmp_path)
+    _, output_error, _ = compare_output(seed, tmp_path)
 
-    error_percentage = 100 * abs(output_error) / job_count
-    assert error_percentage <= MAX_KNOWN_ERRORS[convergence.OUTPUT_ERROR]
-    if abs(output_error) > TOLERANCE:
-        pytest.fail(f"output_error={output_error} exceeds TOLERANCE={TOLERANCE}")
+    assert abs(output_error) <= TOLERANCE
 
 
 def test_levels_give_the_work_in_progress_after_a_start_without_initial_parts():
