@@ -89,6 +89,7 @@ enum class RecordKind : std::uint16_t {
   kPitch = 92,
   kOrderFingerprint = 93,
   kOrderFingerprintCount = 94,
+  kOrderHistory = 95,
   kFormerOutputs = 100,
   kDeferredEvent = 101,
   kVacancyReport = 110,
