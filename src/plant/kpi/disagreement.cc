@@ -40,7 +40,7 @@ std::optional<Disagreement> find_disagreement(std::string_view state) {
                                attempt.first_failure_time);
   }
   if (const auto mismatch = view.copy_record<LevelMismatchRecord>();
-      mismatch.attempt_count > 0) {
+      mismatch.is_reported != 0) {
     return create_disagreement(Discrepancy::kOccupancy, mismatch.start_time);
   }
   const auto series = view.copy_record<DiscrepancySeriesRecord>();

@@ -397,8 +397,13 @@ void check_level_mismatch(Step& step) {
   if (std::abs(difference) < std::abs(mismatch.difference))
     mismatch.difference = difference;
   if (mismatch.correction_time <= now) {
-    if (!is_new) {
-      ++mismatch.attempt_count;
+    mismatch.is_reported = std::abs(mismatch.difference) > 2 * kLevelTolerance;
+    // A stopped line has some of its queue in objects without a sensor. Only
+    // sightings would return such parts once they are withdrawn here.
+    const bool can_correct =
+        has_directory(step) || step.get_core().admitted_count >=
+                                   level->admitted_count + kLevelArrivalCount;
+    if (!is_new && can_correct) {
       step.modify_record(level).difference = mismatch.difference;
       request_level_correction(step);
     }

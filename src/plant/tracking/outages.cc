@@ -7,7 +7,6 @@
 #include "plant/tracking/contents.h"
 #include "plant/tracking/gates.h"
 #include "plant/tracking/missed_reads.h"
-#include "plant/tracking/report_rate.h"
 
 namespace twinwarp::plant {
 namespace {
@@ -212,12 +211,9 @@ void handle_upstream_withdrawal(Step& step, const WithdrawalMessage& message) {
   }
 }
 
-// Whether the counter `gate` has reported single jobs, and is two cycles late.
-// Otherwise several jobs in one sample do not show that it was frozen.
-bool has_fallen_silent(const Step& step, const GateRecord& gate) {
-  return gate.sensor_count > 0 && gate.sampling_interval == 0 &&
-         step.get_time() - gate.increase_time >
-             3 * get_part_interval(step.get_object(), step.get_parameters());
+// Otherwise several jobs in one sample do not show that `counter` was frozen.
+bool reports_single_jobs(const GateRecord& counter) {
+  return counter.sensor_count > 0 && counter.sampling_interval == 0;
 }
 
 void handle_adoption_report(Step& step, const WithdrawalMessage& message) {
@@ -226,8 +222,7 @@ void handle_adoption_report(Step& step, const WithdrawalMessage& message) {
   if (!object.has_completion_sensor && !object.has_body_id_sensor)
     return forward_adoption_report(step, message);
   const auto* const gate = find_closed_gate(step.get_view(), kCompletionGate);
-  if (gate == nullptr ||
-      (message.is_initial && !has_fallen_silent(step, *gate)))
+  if (gate == nullptr || (message.is_initial && !reports_single_jobs(*gate)))
     return;
   auto& lag = step.upsert_record<CounterLagRecord>();
   // The parts of late jobs are behind their true positions until they arrive.

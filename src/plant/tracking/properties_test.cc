@@ -268,7 +268,10 @@ class PropertyRun {
                               state.copy_record<UnaccountedRecord>().count),
               expected);
     if (!has_readers_) {
-      ASSERT_GE(job_count, expected);
+      // Finished parts that the next counter had adopted leave by no output.
+      const std::int64_t duplicate_count =
+          -std::min(state.copy_record<WithdrawnJobsRecord>().count, 0L);
+      ASSERT_GE(job_count + duplicate_count, expected);
     }
   }
 

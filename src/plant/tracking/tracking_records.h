@@ -106,8 +106,8 @@ struct LevelMismatchRecord {
   Time correction_time = 0;
   // Like LevelRecord::difference, since the last correction.
   std::int32_t difference = 0;
-  // The corrections that have not ended the mismatch.
-  std::uint32_t attempt_count = 0;
+  // Whether it is large and has lasted, so that the object disagrees.
+  std::uint32_t is_reported = 0;
 };
 
 // The object revokes its credits, and then adopts parts until it has `count`.
