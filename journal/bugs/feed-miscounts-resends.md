@@ -6,4 +6,6 @@
 - **Fix.** It counts and records each resend once, by its sensor, time and sequence.
 - **Test.** `test_counts_each_resend_once` in `tests/end_to_end/connectors/test_feed_faults.py`.
 - **Cost.** Memory for up to 1,000,000 identities.
-- **Not fixed.** A correction is listed only in the response to the first attempt, so the feed misses it if that response is lost.
+- **Fixed since.** A correction was listed only in the response to the first attempt, which may be lost. The primary now searches its tail and checkpoint
+  for the resends of each duplicate; see `ARetryListsTheCorrectionOfItsFirstAttempt`. It does not decode sealed segments for that,
+  so a retry omits a correction that is sealed together with a later reading of its sensor. History has it in any case.

@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <set>
+#include <tuple>
 #include <utility>
 
 #include "flow/flow_controller.h"
@@ -339,6 +341,31 @@ void PrimaryAdmission::store_readings(const ReadingSet& readings) {
   if (!readings.empty()) on_admitted_(readings);
 }
 
+void PrimaryAdmission::report_stored_resends(
+    Request& request, std::span<const Reading> readings) const {
+  // A successful response to line protocol has no body.
+  if (request.origin) return;
+  std::map<LpIndex, std::vector<std::uint32_t>> lp_indexes;
+  for (std::uint32_t index = 0; index < readings.size(); ++index) {
+    if (request.admissions[index] == Admission::kDuplicate)
+      lp_indexes[context_.model.get_sensor_lp(readings[index].sensor)]
+          .push_back(index);
+  }
+  if (lp_indexes.empty()) return;
+  std::set<std::tuple<SensorIndex, Time, std::uint32_t>> reported;
+  const auto record_resend = [&](const Resend& resend) {
+    return reported
+        .emplace(readings[resend.index].sensor, resend.time, resend.sequence)
+        .second;
+  };
+  std::ranges::for_each(request.resends, record_resend);
+  for (const auto& [lp, indexes] : lp_indexes) {
+    std::ranges::copy_if(
+        search_resends(readings, indexes, replicas_.find_replica(lp)->tail),
+        std::back_inserter(request.resends), record_resend);
+  }
+}
+
 bool PrimaryAdmission::store_resends(Request& request) {
   std::vector<Reading> readings = std::exchange(request.readings, {});
   std::vector<std::uint32_t> candidates = resend_planner_.select_candidates(
@@ -350,7 +377,10 @@ bool PrimaryAdmission::store_resends(Request& request) {
            request.admissions[index] == Admission::kDuplicate &&
            (readings[index].time > closed_time_ || request.is_outdated());
   });
-  if (candidates.empty()) return false;
+  if (candidates.empty()) {
+    report_stored_resends(request, readings);
+    return !request.resends.empty();
+  }
   std::map<LpIndex, std::vector<Reading>> lp_candidates;
   for (const std::uint32_t index : candidates) {
     lp_candidates[context_.model.get_sensor_lp(readings[index].sensor)]
@@ -383,6 +413,7 @@ bool PrimaryAdmission::store_resends(Request& request) {
       resend_planner_.record_resend(*resend);
     }
   }
+  report_stored_resends(request, readings);
   store_readings(admitted);
   return true;
 }

@@ -101,8 +101,13 @@ class PrimaryAdmission {
   void close_time(Time time);
   const Segment& get_tail(SensorIndex sensor) const;
   void store_readings(const ReadingSet& readings);
-  // Returns whether `request` had candidates. Requires: its refusals are final.
+  // Returns whether `request` has candidates or resends. Requires: its refusals
+  // are final.
   bool store_resends(Request& request);
+  // Adds the stored resends of the duplicates among `readings` to `request`,
+  // since the reply to an earlier attempt may have been lost.
+  void report_stored_resends(Request& request,
+                             std::span<const Reading> readings) const;
   void await_durable(RequestId id);
   // Replies and erases the request, unless it has to wait.
   void finish_if_decided(RequestId id);

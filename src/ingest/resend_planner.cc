@@ -36,6 +36,17 @@ Reading create_resend(const Reading& reading, Time time,
   return resend;
 }
 
+// As ReadingSet::search_backward, followed by the checkpoint's last readings.
+void search_tail(const Segment& tail,
+                 absl::FunctionRef<bool(SensorIndex)> is_selected,
+                 absl::FunctionRef<bool(const Reading&)> visit_reading) {
+  tail.readings.search_backward(kMaxTime, is_selected, visit_reading);
+  const std::vector<Reading>& older = tail.checkpoint.last_readings;
+  for (auto stored = older.rbegin(); stored != older.rend(); ++stored) {
+    if (is_selected(stored->sensor)) visit_reading(*stored);
+  }
+}
+
 }  // namespace
 
 SensorHistories search_histories(std::span<const Reading> candidates,
@@ -63,12 +74,39 @@ SensorHistories search_histories(std::span<const Reading> candidates,
       pending.erase(stored.sensor);
     return !pending.empty();
   };
-  tail.readings.search_backward(kMaxTime, is_pending, record_reading);
-  const std::vector<Reading>& older = tail.checkpoint.last_readings;
-  for (auto stored = older.rbegin(); stored != older.rend(); ++stored) {
-    if (is_pending(stored->sensor)) record_reading(*stored);
-  }
+  search_tail(tail, is_pending, record_reading);
   return histories;
+}
+
+std::vector<Resend> search_resends(std::span<const Reading> readings,
+                                   std::span<const std::uint32_t> indexes,
+                                   const Segment& tail) {
+  // The indexes by time, for the sensors whose older readings still matter.
+  absl::flat_hash_map<SensorIndex, std::multimap<Time, std::uint32_t>> pending;
+  for (const std::uint32_t index : indexes)
+    pending[readings[index].sensor].emplace(readings[index].time, index);
+  const auto is_pending = [&](SensorIndex sensor) {
+    return pending.contains(sensor);
+  };
+  std::vector<Resend> resends;
+  const auto record_reading = [&](const Reading& stored) {
+    const auto& originals = pending.at(stored.sensor);
+    if (stored.value.is_resent()) {
+      const auto [first, last] =
+          originals.equal_range(stored.get_original_time());
+      const auto original = std::find_if(first, last, [&](const auto& entry) {
+        return stored.value == create_resent_value(readings[entry.second]);
+      });
+      if (original != last)
+        resends.push_back({original->second, stored.time, stored.sequence});
+    } else if (stored.time <= originals.begin()->first &&
+               !is_outage_reading(stored)) {
+      pending.erase(stored.sensor);
+    }
+    return !pending.empty();
+  };
+  search_tail(tail, is_pending, record_reading);
+  return resends;
 }
 
 std::vector<std::uint32_t> select_newest_readings(

@@ -29,6 +29,11 @@ using SensorHistories = absl::flat_hash_map<SensorIndex, SensorHistory>;
 SensorHistories search_histories(std::span<const Reading> candidates,
                                  const Segment& tail);
 
+// Returns the resends in `tail` that repeat one of the `readings` at `indexes`.
+std::vector<Resend> search_resends(std::span<const Reading> readings,
+                                   std::span<const std::uint32_t> indexes,
+                                   const Segment& tail);
+
 // Returns the indexes of the readings that `options` select. Each is the newest
 // of its sensor among those, and no later reading of the same time follows it.
 std::vector<std::uint32_t> select_newest_readings(

@@ -78,6 +78,24 @@ TEST_F(ResendTest, AReadingThatANewEpochAdmitsBeforeAResendRemainsTheState) {
             Value::from_number(0).with_original_time(time + 1));
 }
 
+TEST_F(ResendTest, ARetryListsTheCorrectionOfItsFirstAttempt) {
+  const Time time = start_cluster().get_time() + kSecond;
+  write_number(time, 0);
+  ASSERT_EQ(write_number(time, 1).resends.size(), 1);
+  const IngestBatch batch{.readings = {{time, 1, 1, Value::from_number(2)}},
+                          .resend_options = {.resends_late_states = true}};
+  const Resend correction = write_batch(0, batch).value().resends.at(0);
+  // The correction is in the tail, and then only in its checkpoint.
+  for (const Duration lead : {Duration{0}, kMinute}) {
+    ASSERT_TRUE(wait_for_commit(0, lead));
+    const IngestResult retry = write_batch(0, batch).value();
+    EXPECT_EQ(retry.admissions.at(0), Admission::kDuplicate);
+    ASSERT_EQ(retry.resends.size(), 1);
+    EXPECT_EQ(retry.resends[0].time, correction.time);
+    EXPECT_EQ(retry.resends[0].sequence, correction.sequence);
+  }
+}
+
 TEST_F(ResendTest, NoCorrectionTakesTheIdentityOfAHighSequence) {
   constexpr std::uint32_t kSequence = 4'290'000'000;
   const Time time = start_cluster().get_time() + kSecond;
