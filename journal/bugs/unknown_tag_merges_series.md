@@ -1,6 +1,6 @@
 # Two devices fed one sensor unnoticed
 
-- **Found by** the model-run test of the connectors. **The merge is still open**; only the silence is fixed.
+- **Found by** the model-run test of the connectors. The first fix only warned; the [second](#every-tag-identifies) refuses.
 - **Symptom.** Gun G1 reported a fault and G2 none, beside the same tag. The fault was cleared, in CSV, JSON and line protocol, without a warning.
 - **Cause.** A field without a role is context, which is documented to change.
 - **Why no refusal is right.** Renaming `gun=G1`, `gun=G2` gives `shift=early`, `shift=late`, which the released docs promise to be one series. Options:
@@ -19,3 +19,20 @@
   sensor outside `memory_budget`, at most 32 fields of 200 bytes. Real context, such as a message ID, gets one warning until it is ignored.
 - **Left.** Each process compares only what it has received since its start, so two senders that never use the same node get no warning.
   Nor does a field that is read as a series and ignored by the tag map.
+
+## Every tag identifies
+
+"No refusal is right" was a wrong conclusion: a refusal names its remedy, and a merge commits a wrong state. Line protocol now follows InfluxDB,
+except for six context tags. In CSV and JSON an unknown field may be a comment, so only `gun`, `tool` and `axis` were added.
+
+Stored claims lack these keys, and must not refuse their own series after an upgrade.
+
+| Option | Result |
+|---|---|
+| A new scope for all claims | Not built: another device could take each sensor during the upgrade. |
+| Every claim compares only its own keys | Not built: a first line without `gun` would admit all guns for ever. |
+| **New claims of line protocol have a suffix** | A claim without it compares as before. Its guns still merge, with the warning, until the tag map changes. |
+| A tool is part of the bridge's claim, like `robot` | Not built: it differs from the stored claim. |
+| **A tool has a second claim** | The series keeps its names and its claim, and the first tool gets the sensor. |
+
+**Tests.** `EachTagExceptContextIdentifiesASeries`, `IncompleteClaimComparesOnlyItsRecordedKeys`, `ToolSeparatesSeries`, `BindingWithoutAToolAdmitsTheFirstTool`.

@@ -12,8 +12,8 @@ void SeriesClaimer::add_binding(const SeriesBinding& binding) {
   if (!sensor) return;
   pb::SeriesClaim claim;
   claim.set_sensor(binding.sensor);
-  // The scope of such a binding is its SeriesForm.
-  if (has_qualified_name(plant_, *sensor))
+  // The scope of such a binding is its SeriesForm or kToolBindingScope.
+  if (has_qualified_name(plant_, *sensor) || binding.scope == kToolBindingScope)
     claim.mutable_sensor()->append('\0' + std::to_string(binding.scope));
   claim.set_source(options_.source);
   claim.set_scope(options_.scope);

@@ -263,7 +263,10 @@ class HistorianReader {
     std::vector<std::size_t> tag_columns;
     for (std::size_t column = 0; column < header_.names.size(); ++column) {
       if (layout_.has_role(column)) continue;
-      if (layout_.value || is_unused_in_wide_table(column)) {
+      if (layout_.value && !is_unused_in_wide_table(column) &&
+          is_tool_field(get_name_without_unit(header_, column))) {
+        tool_columns_.push_back(column);
+      } else if (layout_.value || is_unused_in_wide_table(column)) {
         skipped_columns_.push_back({column, format_unused_rule(column)});
       } else {
         tag_columns.push_back(column);
@@ -457,7 +460,7 @@ class HistorianReader {
 
   SeriesName get_series_name(const CsvRow& row, const std::string& tag) const {
     if (layout_.tags.empty()) return {.tag = tag};
-    if (layout_.tags.size() == 1 && tag.empty()) {
+    if (layout_.tags.size() == 1 && tag.empty() && tool_columns_.empty()) {
       return {.tag = std::string(row.get_cell(layout_.tags[0]))};
     }
     using Kind = PathSegment::Kind;
@@ -471,6 +474,12 @@ class HistorianReader {
                       is_location ? Kind::kContext : Kind::kName, is_robot});
     }
     if (!layout_.value) path.push_back({tag});
+    for (const std::size_t column : tool_columns_) {
+      if (row.get_cell(column).empty()) continue;
+      path.insert(
+          path.end() - 1,
+          {.text = row.cells[column], .kind = Kind::kDevice, .is_tool = true});
+    }
     return SeriesName::from_path(path, SeriesForm::kField);
   }
 
@@ -631,6 +640,8 @@ class HistorianReader {
   std::size_t time_column_;
   std::vector<ValueColumn> value_columns_;
   std::vector<SkippedColumn> skipped_columns_;
+  // Only in a long table, since they may be tags in a wide one.
+  std::vector<std::size_t> tool_columns_;
   // Those that may name a device; see ContextMonitor.
   std::vector<std::size_t> context_columns_;
   // An unused column, and the time column whose name it repeats.

@@ -769,17 +769,34 @@ TEST_F(HistorianCsvTest, InfluxRowWithSurplusCellsIsInvalid) {
               ElementsAre(HasSubstr("row 3: the row has more cells")));
 }
 
+TEST_F(HistorianCsvTest, ToolSeparatesSeriesUnlessItIsEmptyOrIgnored) {
+  const std::string rows = ",tag,value\n$1,G1,a,1\n$2,,a,2\n$3,G2,a,3";
+  for (const char* const header : {"time,gun", "time,Tool ID", "time,axis"}) {
+    EXPECT_THAT(parse_text(header + rows),
+                ElementsAre(testing::AllOf(testing::StartsWith("row 4"),
+                                           HasSubstr("\"G2/a\" would merge"))));
+  }
+  for (const char* const rule : {"G2/a,weld.b", "G2.a,weld.b"}) {
+    options.tag_map = create_tag_map(rule);
+    EXPECT_THAT(parse_text("time,gun" + rows),
+                ElementsAre("a@1000=1", "a@2000=2", "weld.b@3000=3"));
+  }
+  options.fields.ignored = {"gun"};
+  EXPECT_THAT(parse_text("time,gun" + rows),
+              ElementsAre("a@1000=1", "a@2000=2", "a@3000=3"));
+}
+
 TEST_F(HistorianCsvTest, WarnsOnceOfAColumnThatVariesForOneSensor) {
   for (const char* const text :
-       {"time,gun,unit,tag,value\n$1,G1,A,a,1\n$1,G1,V,weld.b,1\n"
+       {"time,batch,unit,tag,value\n$1,G1,A,a,1\n$1,G1,V,weld.b,1\n"
         "$2,G2,A,a,2\n$3,G3,A,a,3",
-        "_time,_value,_field,_measurement,gun\n$1,1,value,a,G1\n"
+        "_time,_value,_field,_measurement,batch\n$1,1,value,a,G1\n"
         "$2,2,b,weld,G1\n$3,3,b,weld,G2"}) {
     options.fields.ignored = {};
     parse_text(text);
     EXPECT_THAT(warnings,
-                ElementsAre(HasSubstr(R"(gun="G1" and with gun="G2")")));
-    options.fields.ignored = {"gun"};
+                ElementsAre(HasSubstr(R"(batch="G1" and with batch="G2")")));
+    options.fields.ignored = {"batch"};
     EXPECT_THAT(parse_text(text), testing::Contains("a@1000=1"));
     EXPECT_THAT(warnings, ElementsAre());
   }

@@ -14,7 +14,8 @@ class LineProtocolTest : public testing::Test {
  public:
   // Decodes one request.
   DecodedLines decode_lines(std::string_view text) {
-    const SeriesResolver resolver(get_test_plant(), tag_map, bindings, {});
+    const SeriesResolver resolver(get_test_plant(), tag_map, bindings,
+                                  {.is_same_series = is_same_influx_series});
     return decode_line_protocol(text, resolver, options).value();
   }
 
@@ -163,15 +164,29 @@ TEST_F(LineProtocolTest, QualityBesideOeeFiguresIsNoCertainCode) {
   EXPECT_THAT(format_lines(line), ElementsAre("a@1=null"));
 }
 
-TEST_F(LineProtocolTest, RobotIsADevice) {
+TEST_F(LineProtocolTest, EachTagExceptContextIdentifiesASeries) {
+  options.fields.ignored = {"lot"};
   EXPECT_THAT(
-      format_lines("weld,robot=R1 current=1 1\nweld,robot=R2 current=2 2"),
-      ElementsAre("weld.current@1=1", HasSubstr("would merge")));
-  EXPECT_FALSE(
-      is_same_influx_series("weld,robot=R1 current", "weld,robot=R2 current"));
-  // The claim of an earlier release.
-  EXPECT_TRUE(
-      is_same_influx_series("weld current", "weld,Robot_ID=R1 current"));
+      format_lines(
+          "weld,nozzle=1,host=a,lot=1 current=1 1\n"
+          "weld,nozzle=1,Shift=b,batch=c,order=d,variant=e,recipe=f,lot=2 "
+          "current=2 2\n"
+          "weld,nozzle=2 current=3 3\nweld,nozzle=1,robot=R2 current=4 4"),
+      ElementsAre("weld.current@1=1", "weld.current@2=2",
+                  HasSubstr("would merge"), HasSubstr("would merge")));
+}
+
+TEST_F(LineProtocolTest, IncompleteClaimComparesOnlyItsRecordedKeys) {
+  bindings.bind_series({"weld.current",
+                        static_cast<std::uint64_t>(SeriesForm::kMeasurement),
+                        "weld,plc=1 current"});
+  bindings.bind_series({"a", 0, "m,gun=1 a"});
+  EXPECT_THAT(format_lines("weld,gun=left\\ gun,plc=1,Robot_ID=R1,type=x "
+                           "current=1 1\nm,gun=1 a=2 2\n"
+                           "weld,gun=1,plc=2 current=3 3\nweld,device=2,plc=1 "
+                           "current=4 4\nm,gun=1,type=x a=5 5"),
+              ElementsAre("weld.current@1=1", "a@2=2", HasSubstr("would merge"),
+                          HasSubstr("would merge"), HasSubstr("would merge")));
 }
 
 TEST_F(LineProtocolTest, WarnsOfATagThatVariesForOneSensorAcrossRequests) {
@@ -181,9 +196,9 @@ TEST_F(LineProtocolTest, WarnsOfATagThatVariesForOneSensorAcrossRequests) {
   decode_lines("weld,host=h b=1 1\nm,plc=old I=1 1\nweld,host=g current=1 1");
   decode_lines("m,plc=new I=2 2");
   EXPECT_THAT(monitor.take_warnings(), ElementsAre());
-  decode_lines("weld,gun=G2,host=h b=2 2");
+  decode_lines("weld,shift=late,host=h b=2 2");
   EXPECT_THAT(monitor.take_warnings(),
-              ElementsAre(HasSubstr(R"(gun="" and with gun="G2")")));
+              ElementsAre(HasSubstr(R"(shift="" and with shift="late")")));
 }
 
 }  // namespace

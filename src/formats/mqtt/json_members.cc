@@ -117,6 +117,10 @@ class MemberLister {
   }
 
   FieldRole find_role(const JsonMember& member) const {
+    if ((has_value_ || member.is_metadata) && is_tool_field(member.key) &&
+        (member.value.is_string() || member.value.is_number())) {
+      return FieldRole::kDevice;
+    }
     const FieldRole role = fields_.find_role(member.key);
     const bool is_of_metadata =
         member.is_metadata &&
@@ -173,7 +177,7 @@ class MemberLister {
           fields_.find_role(key) == FieldRole::kQuality) {
         role = FieldRole::kQuality;
       } else if (role == FieldRole::kNone) {
-        role = is_context_tag(key) ? FieldRole::kLocation : FieldRole::kDevice;
+        role = has_naming_role(key) ? FieldRole::kDevice : FieldRole::kLocation;
       }
       members_.push_back({fmt::format("{}.{}", path, key), value, role});
     }

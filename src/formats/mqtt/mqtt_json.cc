@@ -132,13 +132,17 @@ const JsonMember* find_member(const Members& members, FieldRole role) {
   return best;
 }
 
+bool is_robot_or_tool(const PathSegment& segment) {
+  return segment.is_robot ||
+         (segment.is_tool && segment.kind == SegmentKind::kDevice);
+}
+
 // What an element inherits from the topic and from the objects around it.
 struct Scope {
   SeriesName get_name() const {
     if (!names_sensor) return SeriesName::from_path(path, form);
     std::vector<PathSegment> segments;
-    std::ranges::copy_if(path, std::back_inserter(segments),
-                         &PathSegment::is_robot);
+    std::ranges::copy_if(path, std::back_inserter(segments), is_robot_or_tool);
     segments.push_back({path.back().text});
     return SeriesName::from_path(segments, form);
   }
@@ -155,8 +159,10 @@ struct Scope {
                       bool is_before_last) {
     PathSegment segment{
         convert_to_text(member.value), kind,
-        contains_name(kRobotFieldNames, canonicalize_name(member.key))};
-    if (segment.is_robot && segment.text.empty()) return;
+        contains_name(kRobotFieldNames, canonicalize_name(member.key)),
+        // Telegraf's tags have keys such as "tags.gun".
+        is_tool_field(member.key.substr(member.key.rfind('.') + 1))};
+    if (is_robot_or_tool(segment) && segment.text.empty()) return;
     path.insert(path.end() - (is_before_last ? 1 : 0), std::move(segment));
   }
 
@@ -306,9 +312,19 @@ class JsonDecoder {
         has_key(members, {"error"}) &&
         std::ranges::none_of(members, &JsonMember::is_known);
     if (is_read_error || (variant && variant->is_bad)) scope.set_bad_quality();
-    const Content content = classify_content(members, variant || is_read_error);
+    Content content = classify_content(members, variant || is_read_error);
     apply_names(members, content.series.empty() || content.value != nullptr,
                 scope);
+    // Beside other series, a text that is no series itself names their tool.
+    std::erase_if(content.series, [&](const JsonMember* member) {
+      const bool is_tool =
+          member->value.is_string() && is_tool_field(member->key) &&
+          content.series.size() > 1 && !is_known_key(scope, member->key);
+      if (is_tool)
+        scope.insert_segment(*member, SegmentKind::kDevice,
+                             content.value != nullptr);
+      return is_tool;
+    });
     if (content.value != nullptr) {
       decode_value(content.value->value,
                    apply_own_quality(*content.value, content, scope));
@@ -556,7 +572,8 @@ class JsonDecoder {
     scope.names_sensor =
         tag->key == "sensor" &&
         std::ranges::all_of(scope.path, [](const PathSegment& segment) {
-          return segment.kind == SegmentKind::kName || segment.is_robot;
+          return segment.kind == SegmentKind::kName ||
+                 is_robot_or_tool(segment);
         });
   }
 

@@ -477,6 +477,41 @@ TEST_F(MqttJsonTest, EmptyFieldNamesNoRobot) {
               ElementsAre("a@2000=2", "a@3000=3"));
 }
 
+TEST_F(MqttJsonTest, ToolSeparatesSeries) {
+  for (const auto& entry :
+       {std::pair("p/weld/b", R"({{"t": {0}, "gun": {0}, "value": 1}})"),
+        {"p/weld/b", R"({{"t": {0}, "gun": {0}, "v": 1}})"},
+        {"p/weld/b", R"({{"t": {0}, "meta": {{"tool": {0}}}, "value": 1}})"},
+        {"p", R"({{"t": {0}, "axis": {0}, "sensor": "a", "value": 1}})"},
+        {"p/weld", R"({{"t": {0}, "gun": "G{0}", "b": 1}})"},
+        {"p/weld",
+         R"({{"t": {0}, "tags": {{"gun": "G{0}"}}, "fields": {{"b": 1}}}})"}}) {
+    const char* const format = entry.second;
+    MqttDecoder new_decoder(get_test_plant(), options);
+    const auto decode_tool = [&](int tool) {
+      const std::string payload = fmt::format(fmt::runtime(format), tool);
+      return format_batch(
+          new_decoder.decode_message({entry.first, payload}, kTimes).batch);
+    };
+    EXPECT_THAT(decode_tool(1), ElementsAre(testing::EndsWith("=1"))) << format;
+    EXPECT_THAT(decode_tool(2), ElementsAre(HasSubstr("would merge")))
+        << format;
+  }
+}
+
+TEST_F(MqttJsonTest, BindingWithoutAToolAdmitsTheFirstTool) {
+  decode_payload("p/weld/b", R"({"t": 1, "value": 1})");
+  EXPECT_THAT(decode_payload("p/weld/b", R"({"t": 2, "gun": 1, "value": 2})"),
+              ElementsAre(testing::EndsWith("=2")));
+}
+
+TEST_F(MqttJsonTest, ToolFieldOfADeviceMayBeASeries) {
+  options.tag_map = create_tag_map("weld.tool,a");
+  EXPECT_THAT(
+      decode_payload("p", R"({"t": 1, "device": "weld", "tool": "7", "b": 2})"),
+      ElementsAre(testing::EndsWith("=7"), testing::EndsWith("=2")));
+}
+
 TEST_F(MqttJsonTest, BooleanNamesNoRobot) {
   decode_payload("p/a", R"({"t": 1, "robot": true, "value": 1})");
   EXPECT_THAT(decode_payload("p/a", R"({"t": 2, "robot": false, "value": 2})"),
@@ -488,21 +523,21 @@ TEST_F(MqttJsonTest, WarnsOnceOfAFieldThatVariesForOneSensor) {
     return decoder.decode_message({"p/weld/b", payload}, kTimes).warnings;
   };
   options.fields.ignored = {"shift"};
-  EXPECT_THAT(list_warnings(R"({"t": 1, "id": 1, "gun": 1, "line": 1,
-      "meta": {"tool": 1}, "shift": 1, "unit": "A", "value": 1})"),
+  EXPECT_THAT(list_warnings(R"({"t": 1, "id": 1, "lot": 1, "line": 1,
+      "meta": {"user": 1}, "shift": 1, "unit": "A", "value": 1})"),
               IsEmpty());
-  const std::string second = R"({"t": 2, "id": 2, "gun": 2, "line": 2,
-      "meta": {"tool": 2}, "shift": 2, "unit": "A", "value": 2})";
+  const std::string second = R"({"t": 2, "id": 2, "lot": 2, "line": 2,
+      "meta": {"user": 2}, "shift": 2, "unit": "A", "value": 2})";
   EXPECT_THAT(list_warnings(second),
               testing::UnorderedElementsAre(
-                  HasSubstr("id=\"2\""), HasSubstr("gun=\"2\""),
-                  HasSubstr("line=\"2\""), HasSubstr("tool=\"2\"")));
+                  HasSubstr("id=\"2\""), HasSubstr("lot=\"2\""),
+                  HasSubstr("line=\"2\""), HasSubstr("user=\"2\"")));
   EXPECT_THAT(list_warnings(second), IsEmpty());
 }
 
 TEST_F(MqttJsonTest, ContextOfOneEntryDoesNotApplyToTheNext) {
   const std::string entry = R"({"t": 1, "sensor": "a", "v": 1})";
-  decode_payload("p", R"([{"t": 1, "sensor": "weld.b", "v": 1, "gun": 1}, )" +
+  decode_payload("p", R"([{"t": 1, "sensor": "weld.b", "v": 1, "lot": 1}, )" +
                           entry + "]");
   EXPECT_THAT(decoder.decode_message({"p", entry}, kTimes).warnings, IsEmpty());
 }

@@ -130,6 +130,13 @@ std::string canonicalize_name(std::string_view text) {
   return name;
 }
 
+bool is_tool_field(std::string_view name) {
+  constexpr auto kNames = std::to_array<std::string_view>(
+      {"gun", "gunid", "gunname", "tool", "toolid", "toolname", "axis",
+       "axisid", "axisname"});
+  return contains_name(kNames, canonicalize_name(name));
+}
+
 bool is_oee_figure(std::string_view name) {
   const std::string text = canonicalize_name(name);
   return text.starts_with("availability") || text.starts_with("performance") ||

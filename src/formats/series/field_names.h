@@ -61,6 +61,10 @@ struct FieldOptions {
 // Returns `text` in lower case and without spaces, hyphens and underscores.
 std::string canonicalize_name(std::string_view text);
 
+// Whether `name` is like "gun", "tool" or "axis". Beside a value, such a field
+// distinguishes series; see SeriesName::tools.
+bool is_tool_field(std::string_view name);
+
 // Whether `name` is like "availability", "performance" or "OEE".
 bool is_oee_figure(std::string_view name);
 

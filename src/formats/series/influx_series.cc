@@ -1,6 +1,7 @@
 #include "formats/series/influx_series.h"
 
 #include <algorithm>
+#include <array>
 
 #include "absl/strings/str_cat.h"
 #include "absl/strings/str_join.h"
@@ -11,6 +12,21 @@ namespace twinwarp {
 namespace {
 
 constexpr const char* kIgnoredKeysPrefix = " with ignore_fields=";
+// Ends a binding that has every tag except context. A stored claim without it
+// may have only the keys with a naming role, and no robot.
+constexpr std::string_view kCompleteKeysSuffix = " without context tags";
+
+bool is_context_tag(std::string_view key) {
+  constexpr auto kKeys = std::to_array<std::string_view>(
+      {"host", "shift", "batch", "order", "variant", "recipe"});
+  return contains_name(kKeys, canonicalize_name(key));
+}
+
+bool consume_complete_keys_suffix(std::string_view& tag) {
+  if (!tag.ends_with(kCompleteKeysSuffix)) return false;
+  tag.remove_suffix(kCompleteKeysSuffix.size());
+  return true;
+}
 
 // Removes the result of format_ignored_keys from `tag`, and adds its keys to
 // `keys`.
@@ -33,14 +49,19 @@ bool has_sensor_and_node_id(std::string_view tag) {
          (contains_text(",id=ns=") || contains_text(",id=nsu="));
 }
 
-std::optional<std::string> find_robot_key(std::string_view tag) {
+// Adds the keys of `tag` that the incomplete `claim` may have omitted to
+// `keys`.
+void add_unrecorded_keys(std::string_view claim, std::string_view tag,
+                         std::vector<std::string>& keys) {
   for (const absl::string_view part : absl::StrSplit(std::string(tag), ',')) {
     const std::string key(part.substr(0, part.find('=')));
     if (key.size() < part.size() &&
-        contains_name(kRobotFieldNames, canonicalize_name(key)))
-      return key;
+        claim.find(absl::StrCat(",", key, "=")) == std::string_view::npos &&
+        (!has_naming_role(key) ||
+         contains_name(kRobotFieldNames, canonicalize_name(key)))) {
+      keys.push_back(key);
+    }
   }
-  return std::nullopt;
 }
 
 // `tag` has no escapes. So a value extends to the next ",KEY=", and the last
@@ -76,9 +97,10 @@ bool is_same_influx_series(std::string_view first, std::string_view second) {
   consume_ignored_keys(second, keys);
   if (has_sensor_and_node_id(first) && has_sensor_and_node_id(second))
     keys.emplace_back("id");
-  // Earlier releases have stored claims without the robot.
-  if (const auto key = find_robot_key(second); key && !find_robot_key(first))
-    keys.push_back(*key);
+  const bool is_first_complete = consume_complete_keys_suffix(first);
+  // The binding of a bare name has all keys, and no suffix.
+  if (consume_complete_keys_suffix(second) && !is_first_complete)
+    add_unrecorded_keys(first, second, keys);
   const auto compare_tags = [&](bool field_has_spaces) {
     return remove_tag_keys(std::string(first), keys, field_has_spaces) ==
            remove_tag_keys(std::string(second), keys, field_has_spaces);
@@ -86,10 +108,10 @@ bool is_same_influx_series(std::string_view first, std::string_view second) {
   return compare_tags(false) || compare_tags(true);
 }
 
-bool is_context_tag(std::string_view key) {
+bool has_naming_role(std::string_view key) {
   const FieldRole role = FieldOptions().find_role(key);
-  return role != FieldRole::kTag && role != FieldRole::kDevice &&
-         role != FieldRole::kLocation;
+  return role == FieldRole::kTag || role == FieldRole::kDevice ||
+         role == FieldRole::kLocation;
 }
 
 ContextFields list_context_tags(const InfluxSeries& series) {
@@ -103,7 +125,7 @@ InfluxFieldNamer::InfluxFieldNamer(const InfluxSeries& series, bool has_tag_map)
   for (const auto& [name, value] : series.tags) {
     const std::string tag = absl::StrCat(",", name, "=", value);
     key_ += tag;
-    if (name == "sensor" || !is_context_tag(name)) device_key_ += tag;
+    if (!is_context_tag(name)) device_key_ += tag;
     if (has_tag_map && series.tags.size() > 1)
       partial_keys_.push_back(series.measurement + tag);
     if (name == "sensor" && !has_sensor_tag_) {
@@ -116,9 +138,11 @@ InfluxFieldNamer::InfluxFieldNamer(const InfluxSeries& series, bool has_tag_map)
 }
 
 SeriesName InfluxFieldNamer::get_field_name(const std::string& field) const {
-  SeriesName name{.tag = absl::StrCat(key_, " ", field),
-                  .device_tag = absl::StrCat(device_key_, " ", field),
-                  .form = SeriesForm::kMeasurement};
+  SeriesName name{
+      .tag = absl::StrCat(key_, " ", field),
+      .device_tag =
+          absl::StrCat(device_key_, " ", field).append(kCompleteKeysSuffix),
+      .form = SeriesForm::kMeasurement};
   std::vector<std::string>& names = name.short_names;
   names.reserve(partial_keys_.size() + 2);
   for (const std::string& key : partial_keys_) {

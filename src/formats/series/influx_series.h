@@ -9,17 +9,16 @@
 
 namespace twinwarp {
 
-// Whether the tag `key` says nothing about which device a point is from, like
-// "host" or "shift".
-bool is_context_tag(std::string_view key);
+// Whether `key` is the conventional name of a tag, a device or a location.
+bool has_naming_role(std::string_view key);
 
 // Returns the SeriesResolver::Options::binding_suffix of a sender whose series
 // lack the tags `keys`.
 std::string format_ignored_keys(std::vector<std::string> keys);
 
 // Whether the tags of two bindings differ only in keys that one of their
-// senders ignores, or in the OPC UA node ID beside a tag "sensor", or in a
-// robot that `first`, the owner, lacks.
+// senders ignores, or in the OPC UA node ID beside a tag "sensor", or in keys
+// that the claim of `first`, the owner, did not record.
 bool is_same_influx_series(std::string_view first, std::string_view second);
 
 // The measurement and tags of an InfluxDB point.

@@ -38,6 +38,13 @@ SeriesResolution create_unknown_resolution(const SeriesName& name,
                                 prefix, sensor)};
 }
 
+void prepend_names(const SeriesName& other, SeriesName& name) {
+  std::vector<std::string>& names = name.short_names;
+  names.insert(names.begin(), other.short_names.begin(),
+               other.short_names.end());
+  names.insert(names.begin(), other.tag);
+}
+
 void prepend_names_without_robots(std::span<const PathSegment> path,
                                   SeriesName& name) {
   std::vector<PathSegment> other_segments;
@@ -48,11 +55,20 @@ void prepend_names_without_robots(std::span<const PathSegment> path,
       other_segments.push_back(segment);
     }
   }
-  const SeriesName other = SeriesName::from_path(other_segments, name.form);
-  std::vector<std::string>& names = name.short_names;
-  names.insert(names.begin(), other.short_names.begin(),
-               other.short_names.end());
-  names.insert(names.begin(), other.tag);
+  prepend_names(SeriesName::from_path(other_segments, name.form), name);
+}
+
+void prepend_names_without_tools(std::span<const PathSegment> path,
+                                 SeriesName& name) {
+  std::vector<PathSegment> other_segments;
+  for (const PathSegment& segment : path) {
+    if (segment.is_tool) name.tools.push_back(segment.text);
+    if (!segment.is_tool || segment.kind == PathSegment::Kind::kContext)
+      other_segments.emplace_back(segment).is_tool = false;
+  }
+  name.name_without_tools = std::make_shared<const SeriesName>(
+      SeriesName::from_path(other_segments, name.form));
+  prepend_names(*name.name_without_tools, name);
 }
 
 }  // namespace
@@ -99,8 +115,11 @@ SeriesName SeriesName::from_path(std::span<const PathSegment> path,
       names.push_back(absl::StrJoin(texts.end() - 2, texts.end(), "."));
   }
   if (texts.size() > 1 || !names.empty()) names.emplace_back(texts.back());
-  if (std::ranges::any_of(path, &PathSegment::is_robot))
+  if (std::ranges::any_of(path, &PathSegment::is_tool)) {
+    prepend_names_without_tools(path, name);
+  } else if (std::ranges::any_of(path, &PathSegment::is_robot)) {
     prepend_names_without_robots(path, name);
+  }
   return name;
 }
 
@@ -160,6 +179,12 @@ SeriesResolver::SeriesResolver(const plant::PlantDefinition& plant,
 }
 
 SeriesResolution SeriesResolver::resolve_series(const SeriesName& name) const {
+  if (is_found_without_tools(name)) {
+    SeriesResolution resolution = resolve_series(*name.name_without_tools);
+    if (resolution.outcome != Outcome::kSensor) return resolution;
+    return bind_in_scope(name, "tool=" + absl::StrJoin(name.tools, "/"),
+                         resolution.sensor, kToolBindingScope);
+  }
   const std::size_t name_count = name.short_names.size() + 1;
   for (std::size_t index = 0; index < name_count; ++index) {
     const TagMap::Rule* const rule = find_rule(get_name(name, index));
@@ -189,6 +214,12 @@ SeriesResolution SeriesResolver::resolve_series(const SeriesName& name) const {
     return bind_series(name, sensor_name, *sensor);
   }
   return create_unknown_resolution(name, get_name(name, name_count - 1));
+}
+
+bool SeriesResolver::is_found_without_tools(const SeriesName& name) const {
+  if (name.tools.empty() || find_rule(name.tag) != nullptr) return false;
+  return is_mapped_series(name) ? is_mapped_series(*name.name_without_tools)
+                                : is_known_series(*name.name_without_tools);
 }
 
 bool SeriesResolver::is_known_series(const SeriesName& name) const {
@@ -242,15 +273,21 @@ SeriesResolution SeriesResolver::bind_robots(const SeriesName& name,
 SeriesResolution SeriesResolver::bind_tag(const SeriesName& name,
                                           const std::string& tag,
                                           SensorIndex sensor) const {
-  // A series with a former name must not take the sensor's new name.
-  const std::string sensor_name = plant::get_sensor_name(plant_, sensor, time_);
   // A name such as "weld.current" was chosen for this plant, unlike one such as
   // "Temperature". So each form may carry it, once.
   const bool is_qualified = has_qualified_name(plant_, sensor);
-  const std::uint64_t scope =
-      options_.binding_scope +
-      (is_qualified ? static_cast<std::uint64_t>(name.form) : 0);
-  SeriesBinding binding{sensor_name, scope, tag};
+  return bind_in_scope(
+      name, tag, sensor,
+      is_qualified ? static_cast<std::uint64_t>(name.form) : 0);
+}
+
+SeriesResolution SeriesResolver::bind_in_scope(const SeriesName& name,
+                                               const std::string& tag,
+                                               SensorIndex sensor,
+                                               std::uint64_t scope) const {
+  // A series with a former name must not take the sensor's new name.
+  const std::string sensor_name = plant::get_sensor_name(plant_, sensor, time_);
+  SeriesBinding binding{sensor_name, options_.binding_scope + scope, tag};
   if (options_.ignores_case) absl::AsciiStrToLower(&binding.tag);
   binding.tag += options_.binding_suffix;
   const std::string owner = bindings_.bind_series(binding);

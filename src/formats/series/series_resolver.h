@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <mutex>
 #include <optional>
 #include <span>
@@ -32,6 +33,8 @@ struct PathSegment {
   Kind kind = Kind::kName;
   // Whether `text` is the value of one of kRobotFieldNames.
   bool is_robot = false;
+  // Whether its field satisfies is_tool_field. Requires: `kind` is not kName.
+  bool is_tool = false;
 };
 
 struct SeriesName {
@@ -56,7 +59,14 @@ struct SeriesName {
   // The robots in the path. If it has any, the first short name is the tag
   // without them.
   std::vector<std::string> robots;
+  // The tools in the path. If it has any, `name_without_tools` is set. A series
+  // that is found by that name has a second binding, for its tools.
+  std::vector<std::string> tools;
+  std::shared_ptr<const SeriesName> name_without_tools;
 };
+
+// Follows the values of SeriesForm, which are scopes too.
+inline constexpr std::uint64_t kToolBindingScope = 4;
 
 struct SeriesBinding {
   std::string sensor;
@@ -167,6 +177,9 @@ class SeriesResolver {
   // `tag` identifies the series in its binding.
   SeriesResolution bind_tag(const SeriesName& name, const std::string& tag,
                             SensorIndex sensor) const;
+  SeriesResolution bind_in_scope(const SeriesName& name, const std::string& tag,
+                                 SensorIndex sensor, std::uint64_t scope) const;
+  bool is_found_without_tools(const SeriesName& name) const;
 
   const plant::PlantDefinition& plant_;
   const TagMap& tag_map_;

@@ -1,4 +1,4 @@
-"""Each connector warns if a field without a role varies for one sensor."""
+"""Each connector warns of varying context, and refuses a second tool of a sensor."""
 
 import contextlib
 import json
@@ -10,10 +10,10 @@ from ingest_support import INGEST_PLANT, export_readings, get_future_time
 from local_cluster import run_twinwarp, wait_until
 from mqtt_support import CLUSTER_OPTIONS, Broker, Peer, run_bridge
 
-WARNING = 'has values with gun="G1" and with gun="G2"'
-TABLE = """time,gun,tag,value
-2027-01-07T06:10:00.0Z,G1,weld.fault,1
-2027-01-07T06:10:00.1Z,G2,weld.fault,0
+WARNING = 'has values with batch="B1" and with batch="B2"'
+TABLE = """time,batch,tag,value
+2027-01-07T06:10:00.0Z,B1,weld.fault,1
+2027-01-07T06:10:00.1Z,B2,weld.fault,0
 """
 
 
@@ -34,32 +34,51 @@ def test_simulate_and_feed_warn(cluster, tmp_path):
 
 
 def test_node_warns_once_of_a_tag(cluster):
-    for gun in (1, 2, 3):
-        line = f"weld,gun=G{gun} current={gun} {get_future_time()}"
+    for batch in (1, 2, 3):
+        line = f"weld,batch=B{batch} current={batch} {get_future_time()}"
         cluster.send_until_decided("POST", "/api/v2/write", line.encode())
 
     log = cluster.read_node_log(0).replace('\\"', '"')
     assert WARNING in log
-    assert "G3" not in log
+    assert "B3" not in log
     assert (
         b"\ntwinwarp_varying_tags 1\n" in cluster.send_request("GET", "/metrics").body
     )
 
 
-def test_bridge_warns_and_stores_both_values(cluster, tmp_path, capfd):
+def check_bridged_values(cluster, tmp_path, payloads, expected):
     broker = Broker(tmp_path)
     with contextlib.ExitStack() as stack:
         stack.callback(broker.kill)
         peer = stack.enter_context(contextlib.closing(Peer(broker)))
         stack.enter_context(run_bridge(cluster, broker, "--use-arrival-time"))
         start_time = time.time_ns()
-        for gun in (1, 2):
-            peer.publish("plant/seal/flow", {"gun": f"G{gun}", "value": gun})
+        for payload in payloads:
+            peer.publish("plant/seal/flow", payload)
 
         def list_values():
             readings = export_readings(cluster, start_time, time.time_ns())
             return [value for sensor, _, value in readings if sensor == "seal.flow"]
 
-        wait_until(lambda: list_values() == [1, 2])
+        wait_until(lambda: list_values() == expected)
+
+
+def test_bridge_warns_and_stores_both_values(cluster, tmp_path, capfd):
+    payloads = [{"batch": f"B{batch}", "value": batch} for batch in (1, 2)]
+    check_bridged_values(cluster, tmp_path, payloads, [1, 2])
 
     assert WARNING in capfd.readouterr().err
+
+
+def test_node_refuses_a_second_gun(cluster):
+    def write_gun(gun):
+        line = f"weld,gun=G{gun} fault=0 {get_future_time()}"
+        return cluster.send_until_decided("POST", "/api/v2/write", line.encode()).status
+
+    assert [write_gun(gun) for gun in (1, 2, 1)] == [204, 422, 204]
+
+
+def test_bridge_refuses_a_second_gun(start_cluster, tmp_path):
+    cluster = start_cluster(*CLUSTER_OPTIONS, plant=INGEST_PLANT, node_count=1)
+    payloads = [{"gun": gun, "value": value} for value, gun in enumerate((1, 2, 1))]
+    check_bridged_values(cluster, tmp_path, payloads, [0, 2])
