@@ -29,11 +29,11 @@ class MembershipSampler:
 
     def __init__(self, endpoints: Endpoints, workers: Workers) -> None:
         self._client = Client(endpoints)
-        # (response time, coordinator, evicted nodes)
-        self._samples: list[tuple[int, int, set[int]]] = []
+        # (response time, coordinator and voters, evicted nodes)
+        self._samples: list[tuple[int, dict[str, Any], set[int]]] = []
         workers.start_periodic(self._sample_status, _STATUS_INTERVAL)
 
-    def find_coordinator(self, time: int) -> int:
+    def find_roles(self, time: int) -> dict[str, Any]:
         return min(self._samples, key=lambda sample: abs(sample[0] - time))[1]
 
     def list_evictions(self, start: int, end: int) -> list[int]:
@@ -51,13 +51,14 @@ class MembershipSampler:
         if reply.status == 200:
             status = reply.json
             evicted = {x["index"] for x in status["nodes"] if x["state"] == "evicted"}
-            self._samples.append((reply.end, status["coordinator"], evicted))
+            roles = {key: status[key] for key in ("coordinator", "voters")}
+            self._samples.append((reply.end, roles, evicted))
 
 
 def describe_trial(
     trial: Trial, commits: CommitSampler, members: MembershipSampler
 ) -> dict[str, Any]:
-    nodes = trial.list_nodes(members.find_coordinator(trial.get_selection_time()))
+    nodes = trial.list_nodes(members.find_roles(trial.get_selection_time()))
     faulty_nodes = [] if trial.fault_kind == "drain" else nodes
     evictions = members.list_evictions(trial.start_time, trial.end_time)
     return {
@@ -74,8 +75,8 @@ def describe_trial(
 def drain_nodes(client: Client, trial: Trial, members: MembershipSampler) -> None:
     for time, method in ((trial.start_time, "PUT"), (trial.heal_time, "DELETE")):
         fault_trials.sleep_until(time)
-        coordinator = members.find_coordinator(trial.get_selection_time())
-        for node in trial.list_nodes(coordinator):
+        roles = members.find_roles(trial.get_selection_time())
+        for node in trial.list_nodes(roles):
             reply = client.send_until_decided(method, f"/v1/nodes/{node}/drain")
             assert 200 <= reply.status < 300, reply
 

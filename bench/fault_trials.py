@@ -4,13 +4,13 @@ import argparse
 import random
 import time
 from dataclasses import dataclass
+from typing import Any
 
 from harness.client import SECOND, get_time
 
 FAULT_KINDS = ["kill", "pause", "cut", "drain"]
-CONTROL_NODE_COUNT = 5
 # No trial affects this node, so it can always be asked for the status.
-WITNESS_NODE = CONTROL_NODE_COUNT
+WITNESS_NODE = 5
 _PAIR_KINDS = ["any", "coordinator", "adjacent", "any", "coordinator+successor"]
 
 
@@ -24,12 +24,14 @@ class Trial:
     heal_time: int
     end_time: int
 
-    def list_nodes(self, coordinator: int) -> list[int]:
-        successors = [coordinator, (coordinator + 1) % CONTROL_NODE_COUNT]
+    def list_nodes(self, status: dict[str, Any]) -> list[int]:
+        coordinator = status["coordinator"]
+        voters = {coordinator, *status["voters"]} - {WITNESS_NODE, *self.fixed_nodes}
+        successors = sorted(voters, key=lambda node: (node < coordinator, node))
         return (self.fixed_nodes + successors)[:2]
 
     def get_selection_time(self) -> int:
-        """Returns when to ask for the `coordinator` of list_nodes."""
+        """Returns when to ask for the `status` of list_nodes."""
         return self.start_time - SECOND // 2
 
 

@@ -9,6 +9,7 @@ import signal
 
 import fault_trials
 from harness.client import Client, Endpoints, get_time
+from harness.faulty_cluster import CONTROL_NODE_COUNT
 from node_process import NodeProcess
 from standalone_node import add_node_options, read_endpoints, run_standalone_node
 
@@ -17,13 +18,17 @@ def follow_schedule(process: NodeProcess, options: argparse.Namespace) -> None:
     urls = read_endpoints(options).urls
     witness_url = urls[fault_trials.WITNESS_NODE]
     client = Client(Endpoints([witness_url], options.token_file, options.ca_file))
+    may_vote = True
     for trial in fault_trials.create_trials(options, len(urls)):
         if trial.fault_kind == "drain" or trial.start_time < get_time():
             continue
         nodes = trial.fixed_nodes
-        if len(nodes) < 2 and options.node < fault_trials.CONTROL_NODE_COUNT:
+        if len(nodes) < 2 and may_vote:
             fault_trials.sleep_until(trial.get_selection_time())
-            nodes = trial.list_nodes(client.get_json("/v1/status")["coordinator"])
+            status = client.get_json("/v1/status")
+            nodes = trial.list_nodes(status)
+            voters = status["voters"]
+            may_vote = options.node in voters or len(voters) < CONTROL_NODE_COUNT
         if options.node in nodes:
             fault_trials.sleep_until(trial.start_time)
             with process.inject_fault(trial.fault_kind):

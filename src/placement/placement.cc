@@ -130,9 +130,10 @@ std::vector<NodeIndex> list_tree_nodes(const pb::Configuration& configuration) {
   std::vector<const pb::Member*> members(
       configuration.members().pointer_begin(),
       configuration.members().pointer_end());
-  std::ranges::stable_partition(members, [&](const pb::Member* member) {
-    return voters.contains_node(member->index());
-  });
+  std::stable_partition(members.begin(), members.end(),
+                        [&](const pb::Member* member) {
+                          return voters.contains_node(member->index());
+                        });
   const int voter_count = static_cast<int>(voters.size());
   const int last_index = configuration.members_size() - 1;
   std::vector<NodeIndex> order = {configuration.coordinator()};
