@@ -38,3 +38,12 @@ It is the only node outside two zones. An explicit field would be one more thing
 ## Detection
 
 More than two absent nodes used to mean that machines were still starting, so a recovery waited for `grace_period`. One zone no longer does.
+
+On 24 idle local nodes in three zones, with other work on the machine, commit resumed 0.09 to 0.11 s after the kill of a zone,
+and 0.45 to 1.45 s after its pause, in three trials each.
+
+## A wrong answer that needed no zones
+
+A seed that cut off two nodes during three plant edits returned 116 of 118 readings. A node that had missed the switches
+computed a segment's bounds from its old layout, and compared its switches with the query's only in a later step. By then it had
+rejoined and learned them. It now also compares them before it computes the bounds.

@@ -28,6 +28,10 @@ void LocalEvaluation::start_next_item() {
     return job_->post_step(
         [this, &map_node] { finish_item(map_node(header_.argument())); });
   }
+  // The item's bounds depend on the switches, which this node may learn before
+  // the item's first step.
+  if (const absl::Status status = check_switches(); !status.ok())
+    return job_->post_step([this, status] { finish_item(status); });
   item_ = create_item();
   if (!function_.definition.needs_model) return post_step();
   const NodeContext& node = context_.node;
@@ -80,14 +84,20 @@ void LocalEvaluation::post_step() {
   job_->post_step([this] { run_step(); });
 }
 
-void LocalEvaluation::run_step() {
+absl::Status LocalEvaluation::check_switches() const {
   if (const VersionIndex version =
           find_version(context_.node.genesis, header_.to());
       version != header_.newest_version()) {
-    return finish_item(absl::UnavailableError(fmt::format(
+    return absl::UnavailableError(fmt::format(
         "node {} knows {} version switches, and the requesting node {}",
-        context_.node.get_index(), version, header_.newest_version())));
+        context_.node.get_index(), version, header_.newest_version()));
   }
+  return absl::OkStatus();
+}
+
+void LocalEvaluation::run_step() {
+  if (const absl::Status status = check_switches(); !status.ok())
+    return finish_item(status);
   const SegmentId id = item_.id;
   if (const auto cached = function_.cached_results.find(id.lp);
       cached != function_.cached_results.end() &&

@@ -46,6 +46,8 @@ class LocalEvaluation {
   Item create_item() const;
   RegisteredFunction::CacheKey get_cache_key() const;
   void post_step();
+  // Fails unless this node has the same switches as the requesting one.
+  absl::Status check_switches() const;
   void run_step();
   void scan_tail(const Replica& replica);
   void scan_sealed_segment();
