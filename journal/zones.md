@@ -39,6 +39,9 @@ It is the only node outside two zones. An explicit field would be one more thing
 
 More than two absent nodes used to mean that machines were still starting, so a recovery waited for `grace_period`. One zone no longer does.
 
+Two rules are for a failed link between two zones: a coordinator does not resign for a zone that it reaches only through relays, and it evicts
+a zone if no four nodes cover the broken links. Both come from reading the code. No simulator seed has yet failed without either.
+
 On 24 idle local nodes in three zones, with other work on the machine, commit resumed 0.09 to 0.11 s after the kill of a zone,
 and 0.45 to 1.45 s after its pause, in three trials each.
 

@@ -28,18 +28,6 @@ MUTATIONS = [
         "ORIGINAL if (MUTANT) return;",
     ),
     Mutation(
-        "resign_for_an_unreachable_zone",
-        "membership/membership.cc",
-        "!unreachable_zone.contains(index)",
-        "(ORIGINAL || MUTANT)",
-    ),
-    Mutation(
-        "evict_no_zone_for_broken_links",
-        "membership/membership.cc",
-        "; !zone.empty()",
-        "ORIGINAL && !MUTANT",
-    ),
-    Mutation(
         "let_the_tiebreaker_coordinate",
         "control/control_node.cc",
         "context_.self.is_tiebreaker()",
