@@ -84,6 +84,9 @@ describes the code of its time. The [docs](../docs) describe the present.
 - [Where what-if requests and results are stored](scenario-store.md)
 - [Reading the forecast at any future time](rolling-forecast.md)
 - [Answering the question that a planner asked](what-if-questions.md)
+- [Running a what-if until its effect has settled](settling.md)
+- [Rules for the scheduler's rare faults](what-if-scheduler-faults.md)
+- [Telling a repeated order from a new one](order-sequences.md)
 
 ## Kernel
 

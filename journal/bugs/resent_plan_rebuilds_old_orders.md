@@ -20,3 +20,4 @@
   `tests/known_issues/model/resent_plan_rebuilds_old_orders.py` shows it with 120,000 orders.
 - **Left.** An evicted order is new with another sequence number, at another source, or if an earlier release evicted it. One whose body is first read
   after the eviction gives it its attributes only when it is sent again.
+- **Fixed since.** See [order-sequences](../order-sequences.md).

@@ -6,3 +6,4 @@
 - **Why it is open.** Such an order equals one of a repeated plan in every field, so a rule for single orders gets one of the two wrong. No code was tried.
   Removing the fingerprints would rebuild orders in a plan that is sent whole, which the manual recommends, whereas a wrapping `sequence` also misorders the plan at the wrap.
 - **Test.** `tests/known_issues/model/wrapped_job_numbers_drop_orders.py`, an expected failure.
+- **Fixed since.** See [order-sequences](../order-sequences.md).

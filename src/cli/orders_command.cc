@@ -38,7 +38,12 @@ void print_orders(const OrdersOptions& options) {
     fmt::print(kRow, order["sequence"].dump(), order.value("id", ""),
                order.value("variant", "-"), order.value("color", "-"),
                order.value("status", ""), order.value("source", ""));
+    if (order.contains("reason"))
+      fmt::print("{:12}{}\n", "", order.value("reason", ""));
   }
+  if (response.contains("suppressed_count"))
+    fmt::print("ignored repetitions of earlier orders: {}\n",
+               response["suppressed_count"].dump());
 }
 
 }  // namespace

@@ -6,6 +6,7 @@
 #include <iostream>
 #include <memory>
 #include <nlohmann/json.hpp>
+#include <set>
 
 #include "base/files.h"
 #include "cli/command.h"
@@ -13,7 +14,9 @@
 #include "cli/json_file.h"
 #include "cli/live_input.h"
 #include "formats/readings_file.h"
+#include "model/resumption_event.h"
 #include "plant/changes/changes.h"
+#include "plant/definition/parameters.h"
 #include "plant/definition/sensors.h"
 #include "plant/file/plant_file.h"
 #include "plant/kpi/deadlock.h"
@@ -21,6 +24,7 @@
 #include "plant/kpi/parts.h"
 #include "plant/kpi/state_json.h"
 #include "plant/model/simulation.h"
+#include "plant/orders/orders.h"
 
 namespace twinwarp {
 namespace {
@@ -105,6 +109,23 @@ std::vector<Reading> load_changes(const plant::PlantDefinition& definition,
   }
   return get_option(paths,
                     plant::convert_changes(definition, changes, start_time));
+}
+
+// Makes each source of the initial `snapshot` wait for the orders that
+// `changes` have in the first instant.
+void hold_ordered_sources(const plant::PlantModel& model,
+                          std::span<const Reading> changes,
+                          Snapshot& snapshot) {
+  std::set<ObjectIndex> sources;
+  for (const Reading& change : changes) {
+    if (change.time == snapshot.time + 1 &&
+        plant::get_parameter(change.sensor) == plant::Parameter::kOrder)
+      sources.insert(plant::get_parameter_object(change.sensor));
+  }
+  if (sources.empty()) return;
+  edit_states(model, snapshot, [&](plant::Step& step) {
+    if (sources.contains(step.get_index())) plant::hold_first_part(step);
+  });
 }
 
 Json list_deadlocks(const plant::PlantDefinition& definition,
@@ -270,6 +291,8 @@ void run_simulate(const SimulateArguments& arguments) {
                                     ? plant::Mode::kForecast
                                     : plant::Mode::kLive);
   plant::SimulationResult result = {create_initial_snapshot(model, start_time)};
+  if (arguments.readings_path.empty())
+    hold_ordered_sources(model, inputs, result.snapshot);
   const plant::KpiTotals initial_kpis =
       plant::count_kpis(*definition, result.snapshot);
 

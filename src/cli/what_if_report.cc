@@ -117,7 +117,9 @@ std::string format_watched_part(const json& departure) {
                : id + " has already left the plant\n";
   }
   if (status == "unknown")
-    return id + " is unknown: no body or order has this ID\n";
+    return fmt::format(
+        "{} is unknown: {}\n", id,
+        departure.value("reason", "no body or order has this ID"));
   return fmt::format("{} {}leaves {}", id,
                      status == "in_plant" ? "" : "has not started yet, and ",
                      format_pair(departure, format_departure));

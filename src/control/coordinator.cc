@@ -13,6 +13,7 @@
 #include "control/retention_change.h"
 #include "control/settings_change.h"
 #include "control/version_switch.h"
+#include "membership/active_epochs.h"
 #include "membership/disk_replacement.h"
 #include "placement/placement.h"
 #include "placement/zones.h"
@@ -375,6 +376,7 @@ void Coordinator::start_recovery() {
     *configuration_.add_members() = std::move(member);
   }
   keep_evicted_disks(previous, configuration_);
+  set_active_epochs(previous, configuration_);
   if (active_count < context_.get_replica_count()) {
     return block_epoch(
         {fmt::format("{} nodes respond, and {} are needed", active_count,

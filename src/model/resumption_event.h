@@ -32,12 +32,9 @@ inline void add_resumption_event(Snapshot& snapshot, ObjectIndex object,
        .payload = Payload::encode(message)});
 }
 
-// Calls `edit_state` for each object that has a state. It must draw no random
-// number and send nothing.
-inline void edit_states(
-    const std::shared_ptr<const plant::PlantDefinition>& definition,
-    Snapshot& snapshot, absl::FunctionRef<void(plant::Step&)> edit_state) {
-  const plant::PlantModel model(definition, /*seed=*/0, plant::Mode::kLive);
+// Calls `edit_state` for each object that has a state. It must send nothing.
+inline void edit_states(const plant::PlantModel& model, Snapshot& snapshot,
+                        absl::FunctionRef<void(plant::Step&)> edit_state) {
   EventContext context(model.get_object_count());
   StateBuffer state;
   for (ObjectState& object : snapshot.objects) {
@@ -51,6 +48,14 @@ inline void edit_states(
     edit_state(step);
     object.bytes = state.get_bytes();
   }
+}
+
+// `edit_state` must also draw no random number.
+inline void edit_states(
+    const std::shared_ptr<const plant::PlantDefinition>& definition,
+    Snapshot& snapshot, absl::FunctionRef<void(plant::Step&)> edit_state) {
+  edit_states(plant::PlantModel(definition, /*seed=*/0, plant::Mode::kLive),
+              snapshot, edit_state);
 }
 
 // Adds the records from which that event reports parts in transit to the

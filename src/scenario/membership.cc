@@ -29,14 +29,19 @@ std::uint64_t get_active_incarnation(const pb::Configuration& configuration,
 
 NodeIndex find_scheduler(const pb::Configuration& configuration) {
   const VoterSet voters(configuration);
+  const pb::Member* scheduler = nullptr;
   for (std::uint32_t rank = voters.size(); rank-- > 0;) {
     const NodeIndex node = voters.get_node(rank);
-    if (node != configuration.coordinator() &&
-        get_active_incarnation(configuration, node) != 0) {
-      return node;
-    }
+    if (node == configuration.coordinator() ||
+        get_active_incarnation(configuration, node) == 0)
+      continue;
+    const pb::Member* const member = find_member(configuration, node);
+    if (scheduler == nullptr ||
+        member->active_since_epoch() < scheduler->active_since_epoch())
+      scheduler = member;
   }
-  return configuration.coordinator();
+  return scheduler != nullptr ? scheduler->index()
+                              : configuration.coordinator();
 }
 
 std::vector<NodeIndex> list_worker_nodes(

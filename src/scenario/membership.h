@@ -14,8 +14,9 @@ namespace twinwarp {
 std::uint64_t get_active_incarnation(const pb::Configuration& configuration,
                                      NodeIndex node);
 
-// Returns the last active control node other than the coordinator, so that
-// results do not delay commit rounds; or else the coordinator.
+// Returns the control node that has been active longest, so that one that
+// returns aborts no runs; of several, the last. That is the coordinator only if
+// there is no other, because results would delay commit rounds.
 NodeIndex find_scheduler(const pb::Configuration& configuration);
 
 // Returns the active members, in a large cluster without the coordinator.

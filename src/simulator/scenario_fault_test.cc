@@ -205,6 +205,22 @@ TEST_F(ScenarioFaultTest, OnlyTheScenarioThatKeepsLosingSchedulersFails) {
   EXPECT_EQ(wait_until_finished(second_id).state(), pb::ScenarioRecord::DONE);
 }
 
+TEST_F(ScenarioFaultTest, SchedulerKeepsItsRoleWhenItsPredecessorReturns) {
+  const NodeIndex former = find_scheduler_node();
+  kill_scheduler();
+  ASSERT_TRUE(environment_.run_until(
+      kMinute, [&] { return find_scheduler_node() != former; }));
+  const NodeIndex successor = find_scheduler_node();
+
+  cluster_.get_machine(former).end_outage();
+  ASSERT_TRUE(environment_.run_until(kMinute, [&] {
+    return get_active_incarnation(cluster_.find_newest_configuration(),
+                                  former) != 0;
+  }));
+
+  EXPECT_EQ(find_scheduler_node(), successor);
+}
+
 TEST_F(ScenarioFaultTest, SchedulersThatAreOnlyCutOffFailNoScenario) {
   set_task_intervals(10 * kSecond);
   const std::string id = submit_scenario(create_paired_request(1));

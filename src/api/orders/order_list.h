@@ -30,12 +30,14 @@ inline std::vector<SourceOrder> list_orders(const PlantVersion& version,
   return orders;
 }
 
-// Leaves out the orders of components, which may repeat a body's ID.
+// Leaves out the orders of components, which may repeat a body's ID, and
+// rejected ones.
 inline std::vector<SourceOrder> list_body_orders(const PlantVersion& version,
                                                  const Snapshot& snapshot) {
   std::vector<SourceOrder> orders = list_orders(version, snapshot);
   std::erase_if(orders, [&](const SourceOrder& entry) {
-    return version.get_definition().objects[entry.source].is_feeder;
+    return version.get_definition().objects[entry.source].is_feeder ||
+           entry.order.status == plant::OrderStatus::kRejected;
   });
   return orders;
 }

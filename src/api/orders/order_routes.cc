@@ -8,6 +8,7 @@
 #include "base/record_codec.h"
 #include "formats/csv/order_csv.h"
 #include "http/request_parsing.h"
+#include "plant/orders/order_history.h"
 
 namespace twinwarp {
 namespace {
@@ -16,20 +17,42 @@ using nlohmann::json;
 
 constexpr std::size_t kMaxOrderBodyBytes = 4 << 20;
 
+struct SourceHistory {
+  ObjectIndex source = 0;
+  std::uint32_t modulus = 0;
+  std::uint64_t suppressed_count = 0;
+};
+
+// Returns a sized array of SourceHistory, and an array of SourceOrder.
 std::string collect_orders(const PlantVersion& version,
                            const Snapshot& snapshot,
                            std::string_view /*argument*/) {
-  return std::string(get_array_bytes(list_orders(version, snapshot)));
+  std::string histories;
+  for (const ObjectState& state : snapshot.objects) {
+    if (!version.has_gates() ||
+        version.get_definition().objects[state.object].type !=
+            plant::ObjectType::kSource)
+      continue;
+    const auto history =
+        plant::StateView(state.bytes).copy_record<plant::OrderHistoryRecord>();
+    append_record(histories, SourceHistory{state.object, history.get_modulus(),
+                                           history.suppressed_count});
+  }
+  std::string result;
+  append_sized_bytes(result, histories);
+  result.append(get_array_bytes(list_orders(version, snapshot)));
+  return result;
 }
 
 json describe_order(const plant::PlantDefinition& plant,
-                    const SourceOrder& entry) {
+                    const SourceOrder& entry, std::uint32_t modulus) {
   const plant::Order& order = entry.order;
-  json result = {{"id", order.id.format_text()},
-                 {"sequence", order.sequence},
-                 {"source", plant.objects[entry.source].name},
-                 {"status", plant::kOrderStatusNames.at(
-                                static_cast<std::size_t>(order.status))}};
+  json result = {
+      {"id", order.id.format_text()},
+      {"sequence", modulus == 0 ? order.sequence : order.sequence % modulus},
+      {"source", plant.objects[entry.source].name},
+      {"status",
+       plant::kOrderStatusNames.at(static_cast<std::size_t>(order.status))}};
   if (order.variant != plant::kNoAttribute) {
     result["variant"] = plant.variants.at(order.variant);
   }
@@ -38,21 +61,39 @@ json describe_order(const plant::PlantDefinition& plant,
   }
   if (order.status == plant::OrderStatus::kStarted) {
     result["start_time"] = format_time(order.end_time);
+  } else if (order.status == plant::OrderStatus::kRejected) {
+    result["reason"] =
+        "the source no longer remembers the orders that it started with such a "
+        "low sequence; if this one is new, give it a higher sequence";
   }
   return result;
 }
 
 HttpResponse render_orders(const PlantAnswer& answer) {
-  auto entries = decode_records<SourceOrder>(answer.results);
+  std::vector<SourceOrder> entries;
+  std::map<std::uint64_t, std::uint32_t> moduli;
+  std::uint64_t suppressed_count = 0;
+  for (std::string_view result : answer.results) {
+    if (result.empty()) continue;
+    for (const auto& history :
+         decode_array<SourceHistory>(consume_sized_bytes(result))) {
+      moduli[history.source] = history.modulus;
+      suppressed_count += history.suppressed_count;
+    }
+    while (!result.empty())
+      entries.push_back(consume_record<SourceOrder>(result));
+  }
   std::ranges::sort(entries, {}, [](const SourceOrder& entry) {
     return std::pair(entry.source, entry.order.get_rank());
   });
   JsonListWriter orders;
   for (const SourceOrder& entry : entries) {
-    orders.append_entry(describe_order(answer.plant->get_definition(), entry));
+    orders.append_entry(describe_order(answer.plant->get_definition(), entry,
+                                       moduli[entry.source]));
   }
-  return std::move(orders).create_response("orders",
-                                           describe_consistency(answer));
+  json fields = describe_consistency(answer);
+  if (suppressed_count > 0) fields["suppressed_count"] = suppressed_count;
+  return std::move(orders).create_response("orders", std::move(fields));
 }
 
 struct ConvertedOrders {

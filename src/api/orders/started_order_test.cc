@@ -1,8 +1,12 @@
 #include "api/orders/started_order.h"
 
-#include <gtest/gtest-spi.h>
+#include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <nlohmann/json.hpp>
+
+#include "api/scenario/scenario_result_json.h"
+#include "base/compression.h"
 #include "kernel/sequential_engine.h"
 #include "model/resumption_event.h"
 #include "model/version3/migration.h"
@@ -34,8 +38,7 @@ TEST(StartedOrderTest, LaterPartAppliesOnlyWhileReadersAreAtEarlierOrders) {
   EXPECT_EQ(find_id(), ids.back());
 }
 
-// Known issue: A watch misses an order that started before an upgrade.
-TEST(StartedOrderTest, OrderOfModelVersion3HasAProvisionalId) {
+TEST(StartedOrderTest, OrderOfModelVersion3IsUnknownWithAReason) {
   const auto definition = plant::parse_plant(R"({"format":1,"objects":[
          {"name":"in","type":"source","interval":"1m","next":"belt"},
          {"name":"belt","type":"conveyor","capacity":5,"travel_time":"1h","next":"out"},
@@ -58,9 +61,23 @@ TEST(StartedOrderTest, OrderOfModelVersion3HasAProvisionalId) {
 
   const auto orders = list_body_orders(PlantVersion(definition), snapshot);
   ASSERT_EQ(orders.size(), 1);
-  const bool has_range =
-      find_provisional_id_range(orders, orders[0]).has_value();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_range), "has_range");
+  EXPECT_FALSE(find_provisional_id_range(orders, orders[0]).has_value());
+
+  pb::ScenarioRecord record;
+  pb::ScenarioRequest& request = *record.mutable_request();
+  request.set_horizon(kMinute);
+  request.set_sample_interval(kMinute);
+  request.set_changes(R"([{"watch": "V0"}])");
+  (*request.mutable_watched_parts())["V0"].set_is_untraceable(true);
+  pb::ScenarioResult result;
+  result.add_scenario_runs();
+  record.set_result(compress_bytes(result.SerializeAsString()));
+  auto departure =
+      describe_result(*definition, record, std::nullopt)["departures"][0];
+  EXPECT_EQ(departure["status"], "unknown");
+  EXPECT_TRUE(departure["probability"].is_null());
+  EXPECT_THAT(departure.value("reason", ""),
+              testing::HasSubstr("order has started"));
 }
 
 }  // namespace

@@ -198,6 +198,12 @@ struct ScenarioHistoryReader
   }
 
   void handle_started_bodies(const std::vector<StartedBody>& bodies) {
+    for (const plant::PartId& id : ids) {
+      request.mutable_watched_parts()
+          ->at(id.format_text())
+          .set_is_untraceable(
+              std::ranges::count(bodies, id, &StartedBody::id) == 0);
+    }
     for (const StartedBody& body : bodies) {
       pb::WatchedPart& part =
           request.mutable_watched_parts()->at(body.id.format_text());

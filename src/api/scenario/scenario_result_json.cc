@@ -53,6 +53,15 @@ std::set<std::string> list_ordered_ids(const pb::ScenarioRequest& request) {
 
 // A body that only the what-if's own orders name is unknown at the fork time.
 json describe_watched_part(const pb::WatchedPart& part, bool is_ordered) {
+  if (part.is_untraceable()) {
+    return {{"status", "unknown"},
+            {"reason",
+             "its order has started, but the twin has no record of its part "
+             "until a reader identifies it"},
+            {"probability", nullptr},
+            {"low", nullptr},
+            {"high", nullptr}};
+  }
   // In the order of pb::WatchedPart::Status.
   const std::array names = {is_ordered ? "not_started" : "unknown",
                             "not_started", "in_plant", "left", "in_plant"};
@@ -275,6 +284,7 @@ class ResultDescriber {
           part != request_.watched_parts().end())
         departure.update(
             describe_watched_part(part->second, ordered_ids.contains(id)));
+      if (departure.contains("reason")) departure.erase("baseline");
     }
     return departures;
   }

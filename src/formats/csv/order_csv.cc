@@ -22,8 +22,9 @@ std::map<std::string, std::size_t> find_order_columns(const CsvHeader& header) {
                               std::initializer_list<std::string_view> names) {
     if (const auto column = header.find_column(names)) columns[field] = *column;
   };
-  add_column("id", {"id", "body_id", "body", "vin", "order_id", "order",
-                    "order_number", "order_no"});
+  // "Body" may be the body style, and "Order" the position.
+  add_column("id", {"id", "body_id", "vin", "order_id", "order_number",
+                    "order_no", "body", "order"});
   add_column("sequence",
              {"sequence", "sequence_number", "sequence_no", "seq", "seq_no"});
   add_column("variant", {"variant", "model"});
@@ -31,6 +32,29 @@ std::map<std::string, std::size_t> find_order_columns(const CsvHeader& header) {
   add_column("source", {"source"});
   add_column("cancel", {"cancel", "cancelled", "canceled"});
   return columns;
+}
+
+std::optional<std::size_t> find_quantity_column(const CsvHeader& header) {
+  return header.find_column({"quantity", "qty", "order_quantity", "order_qty",
+                             "count", "units", "pieces", "pcs", "lot_size",
+                             "menge", "anzahl"});
+}
+
+// Requires `columns` from find_order_columns.
+absl::Status check_repeated_columns(
+    const CsvHeader& header, std::map<std::string, std::size_t> columns) {
+  if (const auto column = find_quantity_column(header))
+    columns["quantity"] = *column;
+  for (const auto& [field, column] : columns) {
+    for (std::size_t other = column + 1; other < header.names.size(); ++other) {
+      if (header.names[other] != header.names[column]) continue;
+      return absl::InvalidArgumentError(fmt::format(
+          "{}: repeats column {}; start the name of one with # to ignore it",
+          header.describe_cell(header.row.number, other),
+          format_column(column)));
+    }
+  }
+  return absl::OkStatus();
 }
 
 // An unknown column may be a missing attribute under another name.
@@ -42,6 +66,7 @@ absl::Status check_other_columns(
   }
   std::vector<std::string> names = header.names;
   for (const auto& entry : columns) names[entry.second].clear();
+  if (const auto column = find_quantity_column(header)) names[*column].clear();
   for (std::size_t column = 0; column < names.size(); ++column) {
     if (names[column].empty() || header.is_comment_column(column)) continue;
     return absl::InvalidArgumentError(
@@ -91,6 +116,35 @@ absl::Status check_id_columns(const CsvRow& row, const CsvHeader& header) {
       "{}: may be the body's ID, and so may column {}; start the name of one "
       "with # to ignore it",
       header.describe_cell(header.row.number, *body_id), format_column(*id)));
+}
+
+// Refuses a row whose quantity or status says that it is not one body to build.
+absl::Status check_single_body(const CsvRow& row, const CsvHeader& header,
+                               const nlohmann::json& order) {
+  if (order.is_null() || order.value("cancel", false)) return absl::OkStatus();
+  const auto create_error = [&](std::size_t column, std::string_view advice) {
+    return absl::InvalidArgumentError(fmt::format(
+        "{}: \"{:.40}\" {}, or start the column's name with # to ignore it",
+        header.describe_cell(row.number, column), row.get_cell(column),
+        advice));
+  };
+  if (const auto column = find_quantity_column(header);
+      column && !row.get_cell(*column).empty() &&
+      parse_sequence_cell(row.cells[*column]) != 1U) {
+    return create_error(*column,
+                        "must be 1; give each body its own row and id");
+  }
+  static const RE2 kInactiveStatus(
+      "(?i)cancell?ed|deleted|void(ed)?|blocked|(on[ "
+      "_-]?)?hold|storniert|gesperrt");
+  if (const auto column =
+          header.find_column({"status", "order_status", "state"});
+      column &&
+      RE2::FullMatch(std::string(row.get_cell(*column)), kInactiveStatus)) {
+    return create_error(
+        *column, "is no order to build; remove the row, set its column cancel");
+  }
+  return absl::OkStatus();
 }
 
 // Spreadsheets put a label and a sum below a table. A customer may have the
@@ -149,6 +203,7 @@ absl::StatusOr<nlohmann::json> parse_order_csv(std::string_view text,
     };
     return has_field("id") && (has_field("sequence") || has_field("cancel"));
   };
+  TWINWARP_RETURN_IF_ERROR(check_repeated_columns(header, columns));
   TWINWARP_RETURN_IF_ERROR(check_other_columns(header, columns));
   nlohmann::json orders = nlohmann::json::array();
   absl::Status status;
@@ -186,6 +241,7 @@ absl::StatusOr<nlohmann::json> parse_order_csv(std::string_view text,
       }
       order[field] = *value;
     }
+    status.Update(check_single_body(row, header, order));
     if (!order.is_null()) orders.push_back(std::move(order));
     if (orders.size() > max_count) {
       status = absl::InvalidArgumentError(

@@ -43,6 +43,29 @@ TEST(OrderCsvTest, ErrorsNameTheCause) {
   }
 }
 
+TEST(OrderCsvTest, ColumnsThatChangeTheMeaningOfARowAreErrors) {
+  for (const auto& [text, expected] :
+       {std::pair("Order,Seq,Model,Color,Quantity\nW,1,suv,red,25",
+                  "(Quantity): \"25\" must be 1"),
+        {"id,seq,Qty\nW,1,0", "\"0\" must be 1"},
+        {"id,seq,model,color,Status\nW,1,suv,red,Cancelled", "(Status)"},
+        {"id,seq,model,Color,Color\nW,1,suv,red,black", "repeats column D"}}) {
+    EXPECT_THAT(std::string(parse_order_csv(text).status().message()),
+                testing::HasSubstr(expected));
+  }
+}
+
+TEST(OrderCsvTest, UnambiguousHeaderWinsOverAnAlias) {
+  for (const char* text :
+       {"Body,VIN,Seq,Model,Color\nwagon,V1,1,suv,red",
+        "id,seq,Model,Variant,Color\nV1,1,2027,suv,red",
+        "id,seq,model,color,qty,status\nV1,1,suv,red,1,open"}) {
+    EXPECT_EQ(parse_order_csv(text).value_or(nullptr),
+              *parse_order_csv("id,seq,model,color\nV1,1,suv,red"))
+        << text;
+  }
+}
+
 TEST(OrderCsvTest, RowWithAnOrderIsNoTotal) {
   const auto orders = parse_order_csv(
       "Customer,VIN,Seq,Model,Color\nA,V1,1,suv,red\nTotal,V2,2,suv,red\n"

@@ -7,8 +7,8 @@ namespace {
 
 constexpr std::size_t kFingerprintsPerPage = 3125;
 // One page is being filled.
-constexpr std::size_t kFingerprintPageCount =
-    kEvictedOrderCount / kFingerprintsPerPage + 1;
+static_assert(kFingerprintPageCount ==
+              kEvictedOrderCount / kFingerprintsPerPage + 1);
 static_assert(kEvictedOrderCount % kFingerprintsPerPage == 0 &&
               kFingerprintsPerPage < OrderFingerprintRecord::kCapacity);
 
@@ -40,14 +40,27 @@ bool has_order_fingerprint(const StateView& state, const PartId& id,
              }) != nullptr;
 }
 
+bool is_sequence_forgotten(const StateView& state, std::uint32_t sequence) {
+  const auto history = state.copy_record<OrderHistoryRecord>();
+  return sequence >= history.forgotten.min &&
+         sequence <= history.forgotten.max &&
+         sequence <
+             std::ranges::min(history.pages, {}, &SequenceRange::min).min;
+}
+
 void add_order_fingerprint(Step& step, PartId id, std::uint32_t sequence) {
   if (has_order_fingerprint(step.get_view(), id, sequence)) return;
   const std::uint64_t count =
       step.upsert_record<OrderFingerprintCountRecord>().added_count++;
   const std::uint32_t key =
       count / kFingerprintsPerPage % kFingerprintPageCount;
-  if (count % kFingerprintsPerPage == 0)
+  if (count % kFingerprintsPerPage == 0) {
     step.upsert_record<OrderFingerprintRecord>(key).fingerprints.fill(0);
+    auto& history = step.upsert_record<OrderHistoryRecord>();
+    history.forgotten.add_range(std::exchange(history.pages[key], {}));
+  }
+  step.upsert_record<OrderHistoryRecord>().pages[key].add_range(
+      {sequence, sequence});
   const std::uint64_t fingerprint = compute_order_fingerprint(id, sequence);
   step.modify_record(find_fingerprint_entry(
       *step.get_view().find_record<OrderFingerprintRecord>(key), fingerprint)) =

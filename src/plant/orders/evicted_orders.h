@@ -5,6 +5,7 @@
 // the sequence number, so a reused ID and a rush order are new orders.
 // See journal/bugs/resent_plan_rebuilds_old_orders.md.
 
+#include "plant/orders/order_history.h"
 #include "plant/state/step.h"
 
 namespace twinwarp::plant {
@@ -14,6 +15,9 @@ inline constexpr std::size_t kEvictedOrderCount = 100000;
 
 bool has_order_fingerprint(const StateView& state, const PartId& id,
                            std::uint32_t sequence);
+
+// Whether an order with `sequence` may be one whose fingerprint is deleted.
+bool is_sequence_forgotten(const StateView& state, std::uint32_t sequence);
 
 // May add records.
 void add_order_fingerprint(Step& step, PartId id, std::uint32_t sequence);

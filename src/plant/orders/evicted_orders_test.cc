@@ -10,18 +10,17 @@ namespace {
 
 class EvictedOrdersTest : public testing::Test {
  protected:
-  static constexpr int kBatchSize = 1000;
-
   // Submits the orders V`first` to V`end - 1`, whose sequence numbers begin at
   // `first + offset`, and builds them. Returns how many were planned.
   int build_orders(int first, int end, int offset = 0) {
     int planned_count = 0;
     while (first < end) {
       nlohmann::json change;
-      for (const int batch_end = std::min(first + kBatchSize, end);
+      for (const int batch_end = std::min(first + batch_size_, end);
            first < batch_end; ++first) {
         change["orders"].push_back(
-            {{"id", fmt::format("V{}", first)}, {"sequence", first + offset}});
+            {{"id", fmt::format("V{}", first % modulus_)},
+             {"sequence", (first + offset) % modulus_}});
       }
       plant_.add_changes(change.dump());
       plant_.run_until(time_ += kMillisecond);
@@ -34,15 +33,30 @@ class EvictedOrdersTest : public testing::Test {
     return planned_count;
   }
 
+  Order get_order(std::string_view id) const {
+    Order match;
+    visit_orders(StateView(plant_.get_bytes("in")), [&](const Order& order) {
+      if (order.id.format_text() == id) match = order;
+    });
+    return match;
+  }
+
   TestPlant plant_{format_plant_file(
       R"({"name":"in","type":"source","interval":"1s","next":"out"},
          {"name":"out","type":"sink"})")};
   Duration time_ = 0;
+  int batch_size_ = 1000;
+  // At which both the ID and the sequence number wrap.
+  int modulus_ = std::numeric_limits<int>::max();
 };
 
 TEST_F(EvictedOrdersTest, RepeatedPlanBuildsOnlyItsNewOrders) {
-  ASSERT_EQ(build_orders(0, 10000), 10000);
-  EXPECT_EQ(build_orders(0, 10010), 10);
+  ASSERT_EQ(build_orders(0, 10500), 10500);
+  EXPECT_EQ(build_orders(0, 10510), 10);
+  EXPECT_GT(StateView(plant_.get_bytes("in"))
+                .copy_record<OrderHistoryRecord>()
+                .suppressed_count,
+            4000);
 }
 
 TEST_F(EvictedOrdersTest, ReusedIdsAndSequenceNumbersAreNewOrders) {
@@ -63,6 +77,34 @@ TEST_F(EvictedOrdersTest, LatestFingerprintsStayInBoundedState) {
   ASSERT_EQ(build_orders(0, kOrderCount), kOrderCount);
   EXPECT_EQ(build_orders(2 * kMaxEndedOrderCount, kOrderCount), 0);
   EXPECT_LT(plant_.get_bytes("in").size(), 1500000);
+}
+
+TEST_F(EvictedOrdersTest, WrappedJobNumbersAreNewOrdersInEachCycle) {
+  modulus_ = 10000;
+  EXPECT_EQ(build_orders(0, 32000), 32000);
+  EXPECT_EQ(build_orders(29000, 32010), 10);
+}
+
+TEST_F(EvictedOrdersTest, RequestAcrossTheWrapIsBuiltInItsOrder) {
+  modulus_ = 32768;
+  EXPECT_EQ(build_orders(0, 34000), 34000);
+  EXPECT_EQ(get_order("V0").end_time, get_order("V32767").end_time + kSecond);
+}
+
+TEST_F(EvictedOrdersTest, WholePlanThatEndsAtAWrappingValueIsNotBuiltAgain) {
+  ASSERT_EQ(build_orders(0, 9990), 9990);
+  batch_size_ = 10000;
+  EXPECT_EQ(build_orders(0, 10000), 10);
+  EXPECT_EQ(build_orders(0, 10000), 0);
+  EXPECT_EQ(build_orders(5, 10005), 5);
+}
+
+TEST_F(EvictedOrdersTest, ForgottenOrdersAreRejectedUntilTheyAreRenumbered) {
+  ASSERT_EQ(build_orders(0, 120000), 120000);
+  EXPECT_EQ(build_orders(0, 5000), 0);
+  EXPECT_EQ(get_order("V4999").status, OrderStatus::kRejected);
+  EXPECT_EQ(build_orders(4999, 5000, 120000), 1);
+  EXPECT_EQ(build_orders(5000, 120000), 0);
 }
 
 TEST(EvictedOrderAttributesTest, UpdateCorrectsABodyInThePlant) {

@@ -55,6 +55,19 @@ std::string get_order_id(const Json& order) {
   return value.is_number_integer() ? value.dump() : get_text(value);
 }
 
+// Removes its letter from `text`.
+RequestExtent consume_request_extent(std::string& text) {
+  for (std::size_t index = 0; index < kWrappingSequences.size(); ++index) {
+    for (const bool wraps : {false, true}) {
+      if (!text.ends_with(static_cast<char>((wraps ? 'A' : 'a') + index)))
+        continue;
+      text.pop_back();
+      return {kWrappingSequences[index], wraps};
+    }
+  }
+  return {};
+}
+
 class OrderConverter {
  public:
   OrderConverter(const PlantDefinition& plant, Time time)
@@ -106,6 +119,10 @@ class OrderConverter {
   }
 
   std::vector<Reading> take_readings(std::vector<std::uint32_t>* indexes) {
+    for (auto first = values_.begin(); first != values_.end();) {
+      const auto end = values_.lower_bound({first->first.first + 1, 0});
+      append_request_extents(std::exchange(first, end), end);
+    }
     // Cancellations get sequence numbers that no order of the source has.
     for (std::uint32_t sequence = 0;
          const auto& [source, id] : cancellations_) {
@@ -128,6 +145,24 @@ class OrderConverter {
     std::string text;
     std::uint32_t index = 0;
   };
+
+  // Takes the entries of values_ that have one source.
+  static void append_request_extents(auto first, auto end) {
+    const std::uint32_t max_sequence = std::prev(end)->first.second;
+    const auto index =
+        std::ranges::upper_bound(kWrappingSequences, max_sequence) -
+        kWrappingSequences.begin() - 1;
+    if (index < 0) return;
+    const std::uint32_t limit = kWrappingSequences[index];
+    bool wraps = false;
+    for (std::uint32_t next_sequence = max_sequence; end != first;) {
+      const std::uint32_t sequence = (--end)->first.second;
+      wraps |= max_sequence == limit && next_sequence - sequence > limit / 2;
+      next_sequence = sequence;
+      if (sequence <= limit / 2)
+        end->second.text += static_cast<char>((wraps ? 'A' : 'a') + index);
+    }
+  }
 
   absl::StatusOr<ObjectIndex> select_source(const Json& order) const {
     const Json name = order.value("source", Json());
@@ -183,12 +218,12 @@ class OrderConverter {
 
 absl::StatusOr<OrderChange> parse_order_value(const PlantDefinition& plant,
                                               std::string_view text) {
-  const std::vector<std::string> words =
-      absl::StrSplit(convert_to_absl(text), ' ');
+  std::vector<std::string> words = absl::StrSplit(convert_to_absl(text), ' ');
   const std::optional<PartId> id =
       PartId::parse_text(text.substr(0, text.find(' ')));
   OrderChange change = {.id = id.value_or(PartId()),
                         .is_cancelled = words.size() == 1};
+  if (words.size() == 3) change.extent = consume_request_extent(words[2]);
   if (id && !id->is_generated() &&
       (change.is_cancelled ||
        (words.size() == 3 &&

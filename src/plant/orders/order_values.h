@@ -2,9 +2,11 @@
 
 // An order is logged as a reading of SOURCE:order, with the order's sequence
 // number as Reading::sequence. Its value is "ID VARIANT COLOR", with an index
-// or
-// "-" for each attribute, or only "ID" for a cancellation.
+// or "-" for each attribute, or only "ID" for a cancellation. A letter after
+// COLOR is the RequestExtent: the index of `limit` in kWrappingSequences from
+// "a", or from "A" if `wraps`.
 
+#include <array>
 #include <cstdint>
 #include <nlohmann/json_fwd.hpp>
 #include <string_view>
@@ -18,12 +20,27 @@ namespace twinwarp::plant {
 
 inline constexpr std::size_t kMaxOrdersPerRequest = 10000;
 
+// A sequence whose highest value is one of these continues with low values.
+inline constexpr std::array<std::uint32_t, 4> kWrappingSequences = {
+    9999, 32767, 65535, 99999};
+
+// Tells an order in the lower half of `limit` that its request, whose higher
+// sequences follow it, reaches `limit`.
+struct RequestExtent {
+  // One of kWrappingSequences, or 0.
+  std::uint32_t limit = 0;
+  // The request ends at `limit` and has a gap of over half of that after this
+  // order. Otherwise it is a plan that has not wrapped.
+  bool wraps = false;
+};
+
 struct OrderChange {
   PartId id;
   bool is_cancelled = false;
   std::uint32_t sequence = 0;
   std::uint8_t variant = kNoAttribute;
   std::uint8_t color = kNoAttribute;
+  RequestExtent extent;
 };
 
 // Leaves OrderChange::sequence at 0.

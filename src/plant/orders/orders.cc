@@ -75,18 +75,51 @@ void send_order_query(Step& step, const Order& order, Duration delay,
            .id = order.id, .variant = order.variant, .color = order.color}});
 }
 
-// Keeps the source's next part from leaving in this instant.
-void delay_source_part(Step& step) {
+// Keeps the source's next part from leaving for `delay`.
+void delay_source_part(Step& step, Duration delay = 1) {
   if (step.get_core().part_count == 0 && !prepare_source_part(step)) return;
   if (step.get_slot(0).part.unit_count > 0) return;
   Slot& slot = step.modify_slot(0);
   slot.stage = Stage::kInProgress;
-  slot.ready_clock = std::max(slot.ready_clock, step.get_core().work_clock + 1);
+  slot.ready_clock =
+      std::max(slot.ready_clock, step.get_core().work_clock + delay);
+}
+
+// Returns the value of Order::sequence for `change`. If the sequence wraps,
+// that is the nearest one to the highest so far.
+std::uint32_t unwrap_sequence(Step& step, const OrderChange& change) {
+  const std::optional<Order> former = OrderTable(step).find_order(change.id);
+  const auto stored = step.get_view().copy_record<OrderHistoryRecord>();
+  OrderHistoryRecord history = stored;
+  std::uint32_t& max_received = history.max_received_sequence;
+  if (max_received == 0) {
+    visit_orders(step.get_view(), [&](const Order& order) {
+      max_received = std::max(max_received, order.sequence);
+    });
+  }
+  max_received = std::max({max_received, change.sequence, change.extent.limit});
+  history.max_sequence = std::max(history.max_sequence, max_received);
+  std::uint32_t sequence = change.sequence;
+  if (const std::uint32_t modulus = history.get_modulus(); modulus != 0) {
+    const bool is_whole_plan =
+        change.extent.limit == max_received && !change.extent.wraps;
+    const std::uint32_t bound =
+        history.max_sequence + (is_whole_plan ? 0 : modulus / 2);
+    sequence = former && former->sequence % modulus == sequence
+                   ? former->sequence
+                   : sequence + (bound - sequence) / modulus * modulus;
+  }
+  history.max_sequence = std::max(history.max_sequence, sequence);
+  if (history.max_sequence != stored.max_sequence ||
+      max_received != stored.max_received_sequence)
+    step.upsert_record<OrderHistoryRecord>() = history;
+  return sequence;
 }
 
 // Returns whether `change`, whose ID is not in the table, adds an order.
 bool admit_order(Step& step, const OrderChange& change) {
   if (has_order_fingerprint(step.get_view(), change.id, change.sequence)) {
+    ++step.upsert_record<OrderHistoryRecord>().suppressed_count;
     // Its body may still be in the plant.
     Order order = {.id = change.id};
     copy_attributes(change, order);
@@ -101,7 +134,8 @@ bool admit_order(Step& step, const OrderChange& change) {
   if (table.count_ended_orders() > kMaxEndedOrderCount) {
     const Order oldest = table.find_oldest_ended_order().value();
     table.erase_order(oldest.id);
-    add_order_fingerprint(step, oldest.id, oldest.sequence);
+    if (oldest.status != OrderStatus::kRejected)
+      add_order_fingerprint(step, oldest.id, oldest.sequence);
   }
   return true;
 }
@@ -117,19 +151,25 @@ void upsert_order(Step& step, const OrderChange& change) {
     add_order_fingerprint(step, change.id, change.sequence);
   if (order.status != OrderStatus::kStarted &&
       (!former || order.sequence != change.sequence)) {
-    order = {.id = change.id,
-             .end_time = step.get_time(),
-             .sequence = change.sequence,
-             .variant = order.variant,
-             .color = order.color,
-             .status = OrderStatus::kPlanned};
+    const bool is_rejected =
+        (!former || former->status == OrderStatus::kRejected) &&
+        is_sequence_forgotten(step.get_view(), change.sequence);
+    order = {
+        .id = change.id,
+        .end_time = step.get_time(),
+        .sequence = change.sequence,
+        .variant = order.variant,
+        .color = order.color,
+        .status = is_rejected ? OrderStatus::kRejected : OrderStatus::kPlanned};
   }
   copy_attributes(change, order);
   if (order == former) return;
   OrderTable(step).store_order(order);
-  send_order_query(step, order, 0, !former);
+  if (order.status == OrderStatus::kRejected) return;
+  const bool is_new = !former || former->status == OrderStatus::kRejected;
+  send_order_query(step, order, 0, is_new);
   // Another source may reject the order in this instant.
-  if (!former && assigns_order_ids(step)) delay_source_part(step);
+  if (is_new && assigns_order_ids(step)) delay_source_part(step);
 }
 
 // Sends `message` from a home object to its sources, except `excluded`.
@@ -203,7 +243,9 @@ void correct_attributes(Step& step, const Part& ordered) {
 void apply_order_change(Step& step, const OrderChange& change) {
   step.set_tracking_flag(kHasOrders, true);
   if (!change.is_cancelled) {
-    upsert_order(step, change);
+    OrderChange unwrapped = change;
+    unwrapped.sequence = unwrap_sequence(step, change);
+    upsert_order(step, unwrapped);
   } else if (const auto order = OrderTable(step).find_order(change.id);
              order && order->status != OrderStatus::kStarted) {
     OrderTable(step).erase_order(change.id);
@@ -233,9 +275,14 @@ void update_source_part(Step& step) {
 }
 
 void begin_order_forecast(Step& step) {
+  // An order of a what-if is no repetition, whatever its sequence.
+  if (const auto* history = step.get_view().find_record<OrderHistoryRecord>())
+    step.modify_record(history).forgotten = {};
   delay_source_part(step);
   update_source_part(step);
 }
+
+void hold_first_part(Step& step) { delay_source_part(step, 2); }
 
 void register_orders(Step& step) {
   if (step.get_object().is_feeder) return;

@@ -27,6 +27,10 @@ void update_source_part(Step& step);
 // Holds the next part for 1 ns, so that a what-if's orders apply to it.
 void begin_order_forecast(Step& step);
 
+// Likewise for the initial state of a source, whose first event precedes the
+// orders of the same instant.
+void hold_first_part(Step& step);
+
 // Makes this source known to the home objects of all its orders.
 void register_orders(Step& step);
 

@@ -347,9 +347,15 @@ inline std::uint64_t count_sent_parts(const StateView& state) {
 // In place of a variant or a color: it is drawn from the mix.
 inline constexpr std::uint8_t kNoAttribute = 0xff;
 
-enum class OrderStatus : std::uint8_t { kNone, kPlanned, kStarted, kSkipped };
-inline constexpr std::array<std::string_view, 4> kOrderStatusNames = {
-    "none", "planned", "started", "skipped"};
+enum class OrderStatus : std::uint8_t {
+  kNone,
+  kPlanned,
+  kStarted,
+  kSkipped,
+  kRejected
+};
+inline constexpr std::array<std::string_view, 5> kOrderStatusNames = {
+    "none", "planned", "started", "skipped", "rejected"};
 
 struct Order {
   auto get_rank() const { return std::tuple(sequence, id.high, id.low); }

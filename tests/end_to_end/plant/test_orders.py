@@ -203,3 +203,29 @@ def test_simulate_builds_orders_on_an_imported_plant(tmp_path):
 
     # Ten sedans, and five SUVs with their roofs.
     assert result["parts"]["shipped"] == 20
+
+
+@pytest.mark.parametrize(
+    "sensors", [[], [{"name": "reader", "object": "booth", "kind": "body_id"}]]
+)
+def test_simulate_starts_no_body_before_its_orders(tmp_path, sensors):
+    objects = [
+        {"name": "in", "type": "source", "next": "store"},
+        {"name": "store", "type": "buffer", "capacity": 40, "next": "booth"},
+        {"name": "booth", "type": "station", "cycle_time": "60s", "next": "out"}
+        | {"changeover": {"by": "color", "time": "60s"}},
+        {"name": "out", "type": "sink"},
+    ]
+    plant_path, orders_path = tmp_path / "plant.json", tmp_path / "orders.json"
+    plant_path.write_text(json.dumps(PLANT | {"objects": objects, "sensors": sensors}))
+    orders_path.write_text(json.dumps({"orders": create_orders(200)}))
+    options = ("--duration=3601s", "--orders", orders_path)
+    kpis = run_twinwarp_json("simulate", plant_path, *options)["kpis"]["plant"]
+    assert (kpis["job_count"], kpis["setup_share"]) == (60, 0)
+
+
+def test_orders_are_listed_in_their_order_across_a_wrap(start_cluster):
+    api = ApiClient(start_cluster("--forecast-horizon=0s", plant=PLANT, node_count=1))
+    sequences = [9998, 9999, 0, 1]
+    commit_orders(api, {"orders": [{"id": f"J{x}", "sequence": x} for x in sequences]})
+    assert [x["sequence"] for x in api.get_json("/v1/orders")["orders"]] == sequences

@@ -257,6 +257,8 @@ export interface Departure extends Probability {
   within_horizon?: Probability;
   left_at?: string;
   fate?: string;
+  /** Why a known body has the status "unknown". */
+  reason?: string;
 }
 
 export interface Target {

@@ -70,7 +70,8 @@ export function describeDeparture(
     return [id, "has already left the plant", note];
   }
   if (status === "unknown") {
-    return [id, "is unknown", "no body or order has this ID"];
+    const note = departure.reason ?? "no body or order has this ID";
+    return [id, "is unknown", note];
   }
   const withinHorizon = departure.within_horizon ?? departure;
   const notes = [formatProbabilityInterval(withinHorizon)];

@@ -1,0 +1,19 @@
+# Telling a repeated order from a new one
+
+**Problem.** Fingerprints of evicted orders [dropped the second cycle](bugs/wrapped_job_numbers_drop_orders.md) of a wrapping job number,
+and a plan beyond 105,000 orders [was built again](bugs/resent_plan_rebuilds_old_orders.md).
+
+**Wraps.** A sequence wraps if its highest value ever is a usual limit of a counter. Only the last option was built.
+
+| Option | Result |
+|---|---|
+| Ignore the fingerprints of such a source | Order 0 starts before 9,999, and a repeated plan is built again |
+| Unwrap each order alone | A request arrives in increasing order, so 0 precedes the 9,999 that shows the wrap |
+| Unwrap, with one letter in the logged value that says how far the request reaches | The order, the skipping and the fingerprints work across the wrap |
+
+A plan that ends exactly at such a limit and is resent in several requests equals a wrap, and is taken for one.
+
+**Forgotten orders.** Each page of fingerprints has a range of sequences, which outlives it. An order in that range, and below
+all remembered pages, is listed as rejected, because a rush order looks the same. A what-if clears the range.
+
+**Not done.** The event-rate limit does not count the [order table](bugs/order_table_deltas_stall_node.md).
