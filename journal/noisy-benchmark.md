@@ -3,7 +3,7 @@
 **Problem.** The main job was measured in runs of 45 s on quiet machines, with a lag p99 of 230 to 265 ms. One run on noisy machines had 822 ms,
 and could not be repeated, because the noise belongs to the hosts.
 
-**Choice.** Replay [recorded stalls](../bench/stalls/README.md) with `SIGSTOP`, and fail one node every 10 s. Each machine computes the same
+**Choice.** Replay the recorded stalls of `bench/stalls/` with `SIGSTOP`, and fail one node every 10 s. Each machine computes the same
 seeded schedule from a start time, so the client sends no commands. The three kinds of fault rotate, and every fifth hits the coordinator,
 which therefore gets each kind once in 150 s. A fault lasts 3 s.
 

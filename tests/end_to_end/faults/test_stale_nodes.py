@@ -85,6 +85,7 @@ def list_requests(plant, at):
     reads += [
         ("/v1/objects/{name}", "gun", "consistency=speculative"),
         ("/v1/readings", "", f"sensor=weld.status&{interval}"),
+        ("/v1/late-readings", "", f"sensor=weld.status&{interval}"),
         ("/v1/alarms", "", f"area=annex&{instant}"),
         ("/v1/estimates", "", f"area=annex&{instant}"),
         ("/v1/parts/{id}", "P0-0", instant),
@@ -105,6 +106,7 @@ def list_requests(plant, at):
         ("POST", "/v1/scenarios", "", "", stop | {"horizon": "1m", "at": at}),
         ("POST", "/v1/cluster", "", "", b""),
         ("POST", "/v1/series-claims", "", "", b""),
+        ("POST", "/v1/late-pages", "", "", b""),
         ("PATCH", "/v1/settings", "", "", {"max_hold": "10m"}),
         ("PUT", "/v1/backup", "", instant, None),
         ("PUT", "/v1/nodes/{index}/drain", "9", "", None),
