@@ -8,6 +8,7 @@
 #include "api/scenario/scenario_text.h"
 #include "scenario/request.h"
 #include "scenario/statistics/settling.h"
+#include "scenario/statistics/statistics.h"
 #include "scenario/store/result_reader.h"
 
 namespace twinwarp {
@@ -84,6 +85,26 @@ void append_rows(const plant::PlantDefinition& plant, const pb::KpiTable& table,
   csv += suffix;
 }
 
+void append_target_row(const pb::ScenarioResult& result,
+                       bool has_percentile_columns, std::string& csv) {
+  csv += "target_probability";
+  for (const auto* runs : {&result.scenario_runs(), &result.baseline_runs()}) {
+    if (runs->empty()) {
+      csv += ",,,";
+      continue;
+    }
+    const ProbabilityEstimate estimate = estimate_probability(
+        std::ranges::count_if(*runs, &pb::RunOutcome::meets_target),
+        runs->size());
+    for (const double value :
+         {estimate.probability, estimate.low, estimate.high})
+      append_number_cell(value, csv);
+  }
+  csv += ",,,,,";
+  if (has_percentile_columns)
+    csv.append(std::ranges::count(kPercentileColumns, ','), ',');
+}
+
 }  // namespace
 
 bool is_result_partial(const pb::ScenarioRecord& record) {
@@ -135,6 +156,12 @@ std::string format_scenario_csv(const plant::PlantDefinition& plant,
           has_percentile_columns, csv);
     };
     append_period(totals.totals(), scope, "total", window.begin, window.end);
+    if (scope == 0 && request.has_target()) {
+      csv += fmt::format("{},,total,{},{},", name, format_time(window.begin),
+                         format_time(window.end));
+      append_target_row(totals, has_percentile_columns, csv);
+      csv += format_suffix(cells, format_text_cell(request.question()));
+    }
     if (const Time end = window.end + request.extension(); end > window.end) {
       append_period(totals.beyond_totals(), scope, "beyond", window.end, end);
       if (is_conclusive(request, result))

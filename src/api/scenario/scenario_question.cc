@@ -169,21 +169,37 @@ class QuestionParser {
   }
 
   // A time of day is in the window if possible, and otherwise before it.
+  absl::StatusOr<Time> resolve_change_time(const std::string& field,
+                                           const json& at) const {
+    const plant::Interval window = get_window(request_);
+    constexpr std::string_view kOffsetPrefix = "start+";
+    if (const std::string text = at.is_string() ? at : "";
+        text.starts_with(kOffsetPrefix)) {
+      const absl::StatusOr<Duration> offset =
+          parse_duration(text.substr(kOffsetPrefix.size()));
+      if (!offset.ok()) return add_field_to_error(field, at, offset.status());
+      return std::max(fork_time_, window.begin) +
+             std::min(*offset, window.end - window.begin);
+    }
+    const Time min_time =
+        std::max(fork_time_, std::min(window.begin, subtract_day(window.end)));
+    TWINWARP_ASSIGN_OR_RETURN(const Time time,
+                              resolve_time(field, at, min_time));
+    return time < window.begin ? advance_occurrence(at, time, window.end)
+                               : time;
+  }
+
   absl::Status resolve_change_times(const std::string& path,
                                     std::string& text) const {
     if (text.empty()) return absl::OkStatus();
     json changes = json::parse(text);
     const plant::Interval window = get_window(request_);
-    const Time min_time =
-        std::max(fork_time_, std::min(window.begin, subtract_day(window.end)));
     for (std::size_t index = 0; index < changes.size(); ++index) {
       json& change = changes[index];
       if (!change.contains("at")) continue;
       const std::string field = fmt::format("{}[{}].at", path, index);
-      TWINWARP_ASSIGN_OR_RETURN(Time time,
-                                resolve_time(field, change["at"], min_time));
-      if (time < window.begin)
-        time = advance_occurrence(change["at"], time, window.end);
+      TWINWARP_ASSIGN_OR_RETURN(const Time time,
+                                resolve_change_time(field, change["at"]));
       if (change.contains("after"))
         return add_field_to_error(field, change["at"],
                                   absl::InvalidArgumentError("excludes after"));

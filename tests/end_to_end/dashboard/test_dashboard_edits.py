@@ -1,6 +1,7 @@
 """The dashboard's plant view across edits, and links that select a time."""
 
 from datetime import datetime, timedelta, timezone
+from zoneinfo import ZoneInfo
 
 import pytest
 
@@ -10,8 +11,11 @@ from end_to_end.plant.test_edited_history import (
     create_plant,
 )
 from support.api_contract import SECOND, ApiClient
+from support.browser_drivers import TIME_ZONE
 from support.dashboard_support import (
     PANEL,
+    READ_PIXELS_SCRIPT,
+    SEARCH_FIELD,
     commit_changes,
     commit_readings,
     format_local_time,
@@ -22,6 +26,10 @@ from support.dashboard_support import (
 @pytest.fixture
 def node(start_cluster):
     return start_cluster(plant=create_plant(), node_count=1)
+
+
+def get_url_fragment(browser):
+    return browser.run_script("return location.hash")
 
 
 def create_renamed_plant(new_names):
@@ -40,7 +48,7 @@ def create_renamed_plant(new_names):
     [{"weld": "join"}, {"weld": "belt", "belt": "weld"}],
     ids=["rename", "swap"],
 )
-def test_rename_of_the_selected_object_is_reported(node, browser, new_names):
+def test_selection_follows_a_rename(node, browser, new_names):
     new_name = new_names["weld"]
     browser.open_page(node.url + "/#plant/object/weld")
     browser.wait_for_text(PANEL, "type station")
@@ -51,11 +59,84 @@ def test_rename_of_the_selected_object_is_reported(node, browser, new_names):
     plant["objects"][1]["cycle_time"] = "60ms"
     apply_plant(node, plant)
     browser.wait_for_text(PANEL, f'selected as "weld" is named {new_name} at')
-    browser.click_control(new_name)
-    assert "selected as" not in browser.wait_for_text(PANEL, "cycle time 60ms")
+    browser.wait_for_text(select_card(new_name), "cycle time 60ms")
+    browser.wait_until(lambda: f"/{new_name}?" in get_url_fragment(browser))
 
-    browser.run_script(f"location.hash += '?at={switch_time}'")
+    browser.run_script(f"location.hash += '&at={switch_time}'")
     browser.wait_for_text(PANEL, f'selected as "{new_name}" is named weld at')
+
+
+def test_link_and_search_follow_a_rename(node, browser):
+    apply_plant(node, create_renamed_plant({"weld": "join"}))
+    browser.open_page(node.url + "/#plant/object/weld")
+    browser.wait_for_text(select_card("join"), "type station")
+    browser.open_page(node.url)
+    browser.enter_text(SEARCH_FIELD, "weld\n")
+    browser.wait_for_text(select_card("join"), "type station")
+
+
+def test_failed_search_finds_an_object_that_gets_the_name(node, browser):
+    browser.open_page(node.url)
+    browser.enter_text(SEARCH_FIELD, "wax\n")
+    browser.wait_for_text(".search", "No object, area or body")
+    apply_plant(node, create_renamed_plant({"weld": "wax"}))
+    browser.wait_for_text(select_card("wax"), "type station")
+    assert "Did you mean" not in browser.get_text(".search")
+
+
+def test_route_of_a_body_links_to_objects_that_exchanged_names(node, browser):
+    advance_commit_point(node, 2)
+    apply_plant(node, create_renamed_plant({"weld": "belt", "belt": "weld"}))
+    browser.open_page(node.url + "/#plant/body/P0-0")
+    browser.click_control("weld")
+    browser.wait_for_text(select_card("belt"), "type station")
+
+
+def find_selection_ring(browser):
+    """Returns the mean x of the selection's pixels, or None without any."""
+    script = """
+        const columns = [];
+        pixels.forEach((pixel, index) => {
+            if (pixel === 0xFFD0570B) columns.push(index % width);
+        });
+        return columns.reduce((sum, x) => sum + x, 0) / columns.length || null;
+    """
+    return browser.run_script(READ_PIXELS_SCRIPT + script, ".map canvas")
+
+
+def test_selection_stays_in_place_during_a_zoom_and_an_edit(node, browser):
+    browser.open_page(node.url + "/#plant/object/weld")
+    position = browser.wait_until(lambda: find_selection_ring(browser))
+    browser.click_control("+")
+    assert find_selection_ring(browser) == pytest.approx(position, abs=2)
+    plant = create_plant()
+    plant["objects"][1]["cycle_time"] = "60ms"
+    apply_plant(node, plant)
+    browser.wait_for_text(PANEL, "cycle time 60ms")
+    assert find_selection_ring(browser) == pytest.approx(position, abs=2)
+
+
+def test_area_without_stations_can_be_stalled(start_cluster, browser):
+    plant = create_plant()
+    plant["objects"][0]["interval"] = "1h"
+    plant["objects"][2]["area"] = "bridge"
+    browser.open_page(start_cluster(plant=plant, node_count=1).url)
+    browser.wait_for_text(select_card("Stalled areas"), "bridge")
+
+
+def test_time_can_be_linked_and_typed(node, browser):
+    time_ns = advance_commit_point(node, 2)
+    browser.open_page(node.url)
+    browser.click_control("This instant")
+    browser.find_element("[aria-pressed=false]")
+    browser.click_control("Live")
+    advance_commit_point(node, 1)
+    local_time = datetime.fromtimestamp(time_ns // SECOND, ZoneInfo(TIME_ZONE))
+    script = "document.querySelector('[name=instant]').value = arguments[0]"
+    browser.run_script(script, f"{local_time:%Y-%m-%dT%H:%M:%S}")
+    browser.click_control("Go")
+    browser.find_element("[aria-pressed=false]")
+    browser.wait_for_text(".map-heading", format_local_time(time_ns))
 
 
 def test_renamed_area_states_its_covered_time(node, browser):

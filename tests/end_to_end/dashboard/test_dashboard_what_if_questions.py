@@ -1,5 +1,6 @@
 """The what-if form asks the typed question, and a result says what it answers."""
 
+import csv
 import json
 from datetime import datetime, timedelta, timezone
 from urllib.parse import quote
@@ -140,6 +141,65 @@ def test_window_may_have_utc_offsets(api, browser):
         assert submit_form(api, browser, [], window) == ""
         actual_start = parse_time(get_last_request(api)["window"]["from"])
         assert actual_start == int(start.timestamp()) * SECOND
+
+
+@pytest.mark.parametrize("after, minutes", [("", 0), ("30m", 30)])
+def test_start_counts_from_a_later_window(api, browser, after, minutes):
+    start = datetime.now(timezone.utc).replace(microsecond=0) + timedelta(hours=2)
+    window = f"{start.isoformat()}/{(start + timedelta(hours=1)).isoformat()}"
+    assert submit_form(api, browser, [STOP_FIELDS | {"after": after}], window) == ""
+    (change,) = get_last_request(api)["changes"]
+    assert datetime.fromisoformat(change["at"]) == start + timedelta(minutes=minutes)
+    browser.wait_for_text(".time-zone", "Europe/Berlin")
+
+
+def test_retry_after_a_lost_response_stores_one_what_if(api, browser):
+    def list_ids():
+        return {x["id"] for x in api.get_json("/v1/scenarios")["scenarios"]}
+
+    former_ids = list_ids()
+    form = {"horizon": "1h", "replications": "1", "changes": []}
+    browser.open_page(f"{api.cluster.url}/#what-if?form={quote(json.dumps(form))}")
+    browser.run_script(
+        """window.eval(`{
+            const original = fetch;
+            fetch = async (path, options) => {
+                const response = await original(path, options);
+                if (options.method !== "POST") return response;
+                fetch = original;
+                throw new TypeError("connection reset");
+            };
+        }`)"""
+    )
+    browser.click_control("Run")
+    browser.wait_for_text(FORM_ERROR, "may have taken effect")
+    browser.enter_text("[name=replications]", "1\n")
+    browser.find_element(f".scenario-details {STATUS}")
+    assert len(list_ids() - former_ids) == 1
+
+
+def test_csv_has_the_probability_of_the_target(api):
+    target = {"kpi": "job_count", "at_least": 0}
+    scenario = run_scenario(api, horizon="1h", replications=2, target=target)
+    text = api.send_request("GET", f"/v1/scenarios/{scenario['id']}/csv").body.decode()
+    rows = csv.DictReader(text.splitlines())
+    (row,) = (row for row in rows if row["kpi"] == "target_probability")
+    assert None not in row and None not in row.values()
+    actual = [float(row[name]) for name in ("mean", "low")]
+    assert actual == [1, scenario["result"]["target"]["low"]]
+
+
+def test_lists_at_a_forecast_time_are_marked_speculative(api, browser):
+    time_ns = api.cluster.get_commit_point() + 3600 * SECOND
+    browser.open_page(f"{api.cluster.url}/#plant?at={time_ns}")
+    for title in ("Down", "Stalled areas"):
+        browser.wait_for_text(select_card(title), "speculative")
+
+
+def test_error_shows_local_times(api, browser):
+    time_ns = api.cluster.get_commit_point() - 86400 * SECOND
+    browser.open_page(f"{api.cluster.url}/#plant?at={time_ns}")
+    browser.wait_for_text(".map [role=alert]", format_local_time(time_ns))
 
 
 def test_navigation_clears_field_errors(api, browser):

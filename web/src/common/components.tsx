@@ -1,6 +1,6 @@
 import type { ComponentChildren, VNode } from "preact";
 import type { Answer } from "../data/types";
-import { formatDateTime, formatIdentifier } from "./format";
+import { formatDateTime, formatIdentifier, localizeTimes } from "./format";
 import { getStatusColor } from "./statuses";
 
 export function Card(props: {
@@ -22,7 +22,7 @@ export function ErrorMessage(props: {
 }): VNode | null {
   return props.message ? (
     <p id={props.id} class="error" role="alert">
-      {props.message}
+      {localizeTimes(props.message)}
     </p>
   ) : null;
 }

@@ -40,6 +40,13 @@ export function formatDateTime(time: string | number): string {
   return DATE_TIME_FORMAT.format(new Date(time));
 }
 
+/** Formats each UTC time in a server's `text` like formatDateTime. */
+export function localizeTimes(text: string): string {
+  return text.replace(/\d{4}-\d\d-\d\dT\d\d:\d\d:\d\d\.\d{9}Z/g, (time) =>
+    Number.isNaN(Date.parse(time)) ? time : formatDateTime(time),
+  );
+}
+
 export function formatTimeRange(
   from: string | number,
   to: string | number,

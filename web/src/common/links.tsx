@@ -9,9 +9,19 @@ import {
 
 export type SelectionKind = "object" | "area" | "body";
 
+/** `named_at` is when `name` applied, if not at the selected time. */
+function createSelection(
+  kind: SelectionKind,
+  name?: string,
+  named_at?: string,
+): Partial<PageLocation> {
+  const parameters = { named_at, selected_as: undefined };
+  return { view: "plant", kind: name ? kind : undefined, name, parameters };
+}
+
 /** Without a `name`, selects the whole plant. */
 export function selectInPlant(kind: SelectionKind, name?: string): void {
-  pushLocation({ view: "plant", kind: name ? kind : undefined, name });
+  pushLocation(createSelection(kind, name));
 }
 
 /** A link that keeps the state which `to` does not name. */
@@ -31,6 +41,14 @@ export function PageLink(props: {
   );
 }
 
-export function PlantLink(props: { kind: SelectionKind; name: string }): VNode {
-  return <PageLink to={{ view: "plant", ...props }}>{props.name}</PageLink>;
+export function PlantLink(props: {
+  kind: SelectionKind;
+  name: string;
+  namedAt?: string;
+}): VNode {
+  return (
+    <PageLink to={createSelection(props.kind, props.name, props.namedAt)}>
+      {props.name}
+    </PageLink>
+  );
 }

@@ -97,7 +97,11 @@ export function pushLocation(change: Partial<PageLocation>): void {
 }
 
 /** Changes the current history entry, as for each keystroke. */
-export function replaceParameters(parameters: QueryParameters): void {
-  setLocation(deriveLocation({ parameters }));
+export function replaceLocation(change: Partial<PageLocation>): void {
+  setLocation(deriveLocation(change));
   urlUpdateTimer ??= setTimeout(updateUrl, URL_UPDATE_INTERVAL_MS);
+}
+
+export function replaceParameters(parameters: QueryParameters): void {
+  replaceLocation({ parameters });
 }

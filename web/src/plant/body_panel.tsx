@@ -35,13 +35,24 @@ function BodyPosition({ body }: { body: PartAnswer }): VNode {
         <b class={departure.fate === "unaccounted" ? "badge warning" : "badge"}>
           {departure.fate}
         </b>
-        at <PlantLink kind="object" name={departure.object} />,{" "}
-        {formatDateTime(departure.time)}
+        at{" "}
+        <PlantLink
+          kind="object"
+          name={departure.object}
+          namedAt={departure.time}
+        />
+        , {formatDateTime(departure.time)}
       </p>
     );
   }
   const [part] = body.locations;
-  const link = <PlantLink kind="object" name={part.object} />;
+  const link = (
+    <PlantLink
+      kind="object"
+      name={part.object}
+      namedAt={body.last_seen ?? body.time}
+    />
+  );
   if (body.exit_predicted && body.last_seen) {
     return (
       <p class="position">
@@ -98,9 +109,18 @@ export function BodyPanel(props: {
           <Table
             emptyText="No locations are retained"
             columns={["Arrival", "Object"]}
-            rows={data.locations.map(({ arrival_time, object }) => [
+            rows={data.locations.map(({ arrival_time, object }, index) => [
               formatDateTime(arrival_time),
-              <PlantLink kind="object" name={object} />,
+              <PlantLink
+                kind="object"
+                name={object}
+                namedAt={
+                  data.locations[index - 1]?.arrival_time ??
+                  data.departure?.time ??
+                  data.last_seen ??
+                  data.time
+                }
+              />,
             ])}
           />
           {data.truncated && <p class="note">Earlier objects are omitted.</p>}

@@ -54,7 +54,7 @@ export class MapRenderer {
     });
     if (viewport.pitch >= MIN_LINK_PITCH_PIXELS) this.drawLinks(visibleObjects);
     this.drawObjects(visibleObjects);
-    if (viewport.pitch >= MIN_NAME_PITCH_PIXELS) this.drawNames(visibleObjects);
+    this.drawNames(visibleObjects);
     for (const area of visibleAreas) this.drawAreaName(area);
     // Drawn last, so that an overlapping area cannot cover a mark.
     this.state?.areaDownCounts.forEach((downCount, areaIndex) => {
@@ -201,14 +201,25 @@ export class MapRenderer {
 
   private drawNames(indexes: number[]): void {
     const { context, geometry, viewport } = this;
-    context.fillStyle = TEXT_COLOR;
     context.textAlign = "center";
     const maxWidth = viewport.scale.x * geometry.spacing - 6;
-    for (const object of indexes.map((index) => geometry.objects[index])) {
-      const { x, y } = viewport.convertToPixels(object);
+    const downIndexes = new Set(this.state?.downIndexes);
+    for (const index of indexes) {
+      const object = geometry.objects[index];
+      const isDown = downIndexes.has(index);
       // A longer name would be condensed until it is illegible.
-      if (context.measureText(object.name).width > 1.5 * maxWidth) continue;
-      context.fillText(object.name, x, y + this.objectSize / 2 + 12, maxWidth);
+      const isFitting =
+        viewport.pitch >= MIN_NAME_PITCH_PIXELS &&
+        context.measureText(object.name).width <= 1.5 * maxWidth;
+      if (!isFitting && !isDown) continue;
+      const { x, y } = viewport.convertToPixels(object);
+      context.fillStyle = TEXT_COLOR;
+      context.fillText(
+        object.name,
+        x,
+        y + this.objectSize / 2 + 12,
+        isFitting ? maxWidth : undefined,
+      );
     }
   }
 

@@ -6,6 +6,8 @@ const ALL_LETTERS = STATUSES.map((status) => status.letter).join("");
 // An object whose handler has failed is stopped too.
 const DOWN_LETTERS = "df";
 const STATION_TYPES = new Set(["station", "robot", "assembly", "inspection"]);
+// These decide in an area without stations. A store may be empty in normal flow.
+const MOVING_TYPES = new Set(["oven", "conveyor", "transfer", "agv"]);
 const STALLED_LETTERS = `sb${DOWN_LETTERS}`;
 // A running line has some waiting stations at every instant.
 const MIN_STALLED_SHARE = 0.8;
@@ -63,6 +65,9 @@ export function createMapState(
     area,
     stationCounts: STATUSES.map(() => 0),
   }));
+  const areasWithStations = new Set(
+    geometry.objects.filter(isStation).map(({ area }) => area),
+  );
   const outOfServiceNames = new Set(out_of_service_objects);
   geometry.objects.forEach((object, index) => {
     const { area } = object;
@@ -71,7 +76,10 @@ export function createMapState(
     const status = ALL_LETTERS.indexOf(letter);
     state.statusIndexes[index] = status;
     ++state.areaCounts[area][status];
-    if (isInService && isStation(object)) ++areas[area].stationCounts[status];
+    const isCounted = areasWithStations.has(area)
+      ? isStation(object)
+      : MOVING_TYPES.has(object.type);
+    if (isInService && isCounted) ++areas[area].stationCounts[status];
     if (!DOWN_LETTERS.includes(letter)) return;
     state.downIndexes.push(index);
     ++state.areaDownCounts[area];

@@ -53,7 +53,8 @@ function findTarget(
 export function PlantMap(props: PlantMapProps): VNode {
   const { geometry, state, selectedArea, selectedObject } = props;
   const canvas = useRef<HTMLCanvasElement>(null);
-  const viewport = useMemo(() => new Viewport(geometry), [geometry]);
+  const viewport = useMemo(() => new Viewport(geometry), []);
+  viewport.geometry = geometry;
   const dragStart = useRef<Point>({ x: 0, y: 0 });
 
   const drawFrame = (): void => {
@@ -89,10 +90,18 @@ export function PlantMap(props: PlantMapProps): VNode {
       viewport.showBounds(computeBounds([selectedObject], margin));
     }
     drawFrame();
-  }, [selectedArea, selectedObject]);
+  }, [selectedArea?.name, selectedObject?.name]);
 
   const zoomMap = (factor: number, anchor?: Point): void => {
-    viewport.zoomByFactor(factor, anchor);
+    const isSelectionVisible =
+      selectedObject && containsPoint(viewport.visibleBounds, selectedObject);
+    viewport.zoomByFactor(
+      factor,
+      anchor ??
+        (isSelectionVisible
+          ? viewport.convertToPixels(selectedObject)
+          : undefined),
+    );
     drawFrame();
   };
 

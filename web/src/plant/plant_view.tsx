@@ -7,7 +7,7 @@ import {
   Table,
 } from "../common/components";
 import { formatNumber } from "../common/format";
-import { PlantLink } from "../common/links";
+import { PageLink, PlantLink } from "../common/links";
 import {
   pushLocation,
   replaceParameters,
@@ -134,12 +134,36 @@ export function PlantView(props: {
   const area = geometry.areas.find((entry) => entry.name === areaName);
   const history = { revision: geometry.revision, versions: status.versions };
   const mapClass = map.staleSince ? "stale" : "";
+  const renderMapCard = (
+    title: string,
+    renderState: (data: MapState) => VNode,
+  ): VNode => (
+    <ResourceCard
+      title={title}
+      class={map.data?.consistency}
+      resource={{ ...map, data: state }}
+    >
+      {(data) => (
+        <>
+          {map.data?.consistency === "speculative" && (
+            <ConsistencyLabel answer={map.data} />
+          )}
+          {renderState(data)}
+        </>
+      )}
+    </ResourceCard>
+  );
 
   return (
     <main class="plant-view">
       <section class="card" aria-label="Map">
         <div class="row spread map-heading">
           {map.data && <ConsistencyLabel answer={map.data} />}
+          {map.data && !selection.time && (
+            <PageLink to={{ parameters: { at: map.data.time } }}>
+              This instant
+            </PageLink>
+          )}
           {state && <Legend {...state} />}
         </div>
         <div class={`map ${map.data?.consistency ?? ""} ${mapClass}`}>
@@ -166,13 +190,16 @@ export function PlantView(props: {
             message={`at="${parameters.at}" is not an RFC 3339 time. The page shows the live plant.`}
           />
         )}
+        {(kind === "object" || body.error?.status === 404) && (
+          <RenameNotice
+            key={`${kind} ${parameters.named_at} ${name}`}
+            name={name}
+            geometry={map.data && geometry}
+            versions={status.versions}
+          />
+        )}
         {kind === "object" ? (
           <>
-            <RenameNotice
-              key={name}
-              name={name}
-              revision={map.data && geometry.revision}
-            />
             <ObjectPanel name={name} history={history} selection={selection} />
             <StatusHistory name={name} selection={selection} />
           </>
@@ -184,17 +211,12 @@ export function PlantView(props: {
           />
         ) : (
           <>
-            <ResourceCard title="Down" resource={{ ...map, data: state }}>
-              {(data) => (
-                <DownObjects geometry={geometry} state={data} area={area} />
-              )}
-            </ResourceCard>
-            <ResourceCard
-              title="Stalled areas"
-              resource={{ ...map, data: state }}
-            >
-              {(data) => <StalledAreas state={data} area={area} />}
-            </ResourceCard>
+            {renderMapCard("Down", (data) => (
+              <DownObjects geometry={geometry} state={data} area={area} />
+            ))}
+            {renderMapCard("Stalled areas", (data) => (
+              <StalledAreas state={data} area={area} />
+            ))}
             <AlarmCard
               area={area?.name}
               history={history}

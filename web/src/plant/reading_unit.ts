@@ -8,6 +8,18 @@ export interface RevisionHistory {
   versions: ClusterStatus["versions"];
 }
 
+/** `time` has the format of the server's responses. */
+export function findRevision(
+  versions: ClusterStatus["versions"],
+  time: string,
+): number {
+  return Math.max(
+    ...versions.map(({ after, revision = 0 }) =>
+      after && after < time ? revision : 0,
+    ),
+  );
+}
+
 export function formatCatalogPath(object: string, revision: number): string {
   return encodePath`v1/objects/${object}/sensors?revision=${revision}`;
 }
@@ -23,11 +35,7 @@ export function useReadingUnit(
   readingTime: string | undefined,
 ): string | undefined {
   const revision = readingTime
-    ? Math.max(
-        ...history.versions.map(({ after, revision = 0 }) =>
-          after && after < readingTime ? revision : 0,
-        ),
-      )
+    ? findRevision(history.versions, readingTime)
     : history.revision;
   const isCurrent = revision === history.revision;
   // The names may have differed in `revision`.

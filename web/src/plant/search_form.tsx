@@ -12,7 +12,7 @@ export function SearchForm(props: {
   const { names, unknownId } = props;
   const [text, setText] = useState("");
   const matches = useMemo(() => names.listMatches(text), [names, text]);
-  const isUnknown = unknownId === text.trim();
+  const isUnknown = unknownId === text.trim() && !names.findEntry(text);
   const error = useMemo(
     () =>
       isUnknown

@@ -1,5 +1,6 @@
 import type { VNode } from "preact";
 import { useState } from "preact/hooks";
+import { takeSubmittedText } from "../common/controls";
 import { formatDateTime } from "../common/format";
 
 const STEPS_PER_HALF = 500;
@@ -92,6 +93,24 @@ export function TimeSlider(props: TimeSliderProps): VNode {
           </span>
         </p>
       </div>
+      <form
+        onSubmit={(event) =>
+          onChange(
+            new Date(takeSubmittedText(event, "instant")).getTime(),
+            false,
+          )
+        }
+      >
+        <input
+          type="datetime-local"
+          name="instant"
+          aria-label="Go to a time"
+          step={1}
+          max="2261-12-31T23:59"
+          required
+        />
+        <button type="submit">Go</button>
+      </form>
     </div>
   );
 }

@@ -20,7 +20,7 @@ export class Viewport {
   private zoom = 1;
   private center: Point = { x: 0, y: 0 };
 
-  constructor(private readonly geometry: PlantGeometry) {
+  constructor(public geometry: PlantGeometry) {
     this.showBounds(geometry.bounds);
   }
 

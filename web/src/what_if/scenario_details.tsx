@@ -1,6 +1,7 @@
 import type { VNode } from "preact";
 import { ErrorMessage } from "../common/components";
 import { ActionError, Button } from "../common/controls";
+import { localizeTimes } from "../common/format";
 import { ResourceCard } from "../common/resource_card";
 import { encodePath, sendRequest } from "../data/api";
 import type { Scenario } from "../data/types";
@@ -30,7 +31,7 @@ export function ScenarioDetails({ id }: { id: string }): VNode {
   const scenario = useResource<Scenario>(`${path}?detail=full`, POLL_OPTIONS);
   const { runTask, error } = useAction();
   const download = useAction();
-  const title = scenario.data?.text.title ?? id;
+  const title = localizeTimes(scenario.data?.text.title ?? id);
   return (
     <>
       <ResourceCard title={title} resource={scenario}>

@@ -30,6 +30,7 @@ import {
 } from "./form_fields";
 import { validateDecreases } from "./relative_values";
 import { type FieldErrors, RequestBuilder } from "./scenario_request";
+import { TimeZoneNote } from "./time_zone_note";
 import { resolveWatchedBodies } from "./watched_bodies";
 
 /** Reads the URL, which is newer than the last render after a fast edit. */
@@ -43,10 +44,21 @@ function updateFields(update: Partial<FormFields>): void {
   });
 }
 
+/** The `request_id` of each body whose submission has not succeeded. */
+const pendingRequestIds = new Map<string, string>();
+
 async function submitRequest(request: object): Promise<void> {
   const body = JSON.stringify(request);
-  const response = await sendRequest("v1/scenarios", { method: "POST", body });
+  const requestId =
+    pendingRequestIds.get(body) ??
+    crypto.getRandomValues(new Uint32Array(4)).join("-");
+  pendingRequestIds.set(body, requestId);
+  const response = await sendRequest(`v1/scenarios?request_id=${requestId}`, {
+    method: "POST",
+    body,
+  });
   const { id } = await response.json();
+  pendingRequestIds.delete(body);
   pushLocation({ view: "what-if", kind: "scenario", name: id });
 }
 
@@ -193,8 +205,12 @@ export function ScenarioForm(props: {
           </Button>
         </div>
         <p class="note">
-          To compare, name alternatives, or list values or starts: 20; 30; 40.
+          To compare, name alternatives, or list values or starts: 20; 30; 40. A
+          start counts from the beginning of a later window or shift.
         </p>
+        {[fields.horizon, ...fields.changes.map(({ after }) => after)].some(
+          (text) => text.includes(":"),
+        ) && <TimeZoneNote revision={props.geometry.revision} />}
         <ActionError error={submission.error} />
       </form>
     </Card>

@@ -1,7 +1,7 @@
 import type { VNode } from "preact";
 import { Card, Table } from "../common/components";
 import { TextField } from "../common/controls";
-import { formatDateTime } from "../common/format";
+import { formatDateTime, localizeTimes } from "../common/format";
 import { PageLink } from "../common/links";
 import { replaceParameters, useLocation } from "../common/location";
 import { ResourceView } from "../common/resource_card";
@@ -40,7 +40,7 @@ export function ScenarioList(): VNode {
                     to={{ kind: "scenario", name: scenario.id }}
                     isCurrent={scenario.id === selectedId}
                   >
-                    {scenario.text.title}
+                    {localizeTimes(scenario.text.title)}
                   </PageLink>
                   <p class="note">{formatDateTime(scenario.submitted_at)}</p>
                 </div>,

@@ -68,9 +68,13 @@ export class RequestBuilder {
   private readonly commonChanges: Change[] = [];
   private readonly alternatives = new Map<string, Change[]>();
 
+  private hasWindow = false;
+
   constructor(private readonly names: NameIndex) {}
 
   buildRequest(fields: FormFields): object {
+    const period = this.readPeriod(fields.horizon.trim());
+    this.hasWindow = !("horizon" in period);
     for (const index of fields.changes.keys())
       this.addChange(fields.changes, index);
     const alternatives = [...this.alternatives].map(([name, changes]) => ({
@@ -82,7 +86,7 @@ export class RequestBuilder {
     const hasTarget = fields.target.trim() !== "";
     return {
       name: fields.name,
-      ...this.readPeriod(fields.horizon.trim()),
+      ...period,
       replications: this.readCount("replications", fields.replications),
       parameters: fields.parameters === "modeled" ? "modeled" : undefined,
       baseline: fields.changes.length > 0,
@@ -158,9 +162,14 @@ export class RequestBuilder {
     }
   }
 
-  private readStart(field: string, text: string): Change {
+  private readStart(field: string, kind: string, text: string): Change {
     if (text.includes(":")) return { at: text };
-    return text ? { after: this.readDuration(field, text) } : {};
+    const after = text ? this.readDuration(field, text) : undefined;
+    // Without a start, these two define the shift.
+    const isSchedule = !text && ["calendar", "overtime"].includes(kind);
+    return this.hasWindow && !isSchedule
+      ? { at: `start+${after ?? "0s"}` }
+      : { after };
   }
 
   private buildChange(fields: ChangeFields, index: number): Change {
@@ -171,7 +180,7 @@ export class RequestBuilder {
     return {
       ...this.readTarget(`${index}.target`, fields),
       type: type || undefined,
-      ...this.readStart(`${index}.after`, after.trim()),
+      ...this.readStart(`${index}.after`, kind, after.trim()),
       ...(kind === "stop_for"
         ? { stop_for: this.readDuration(`${index}.value`, value) }
         : {
