@@ -56,6 +56,55 @@ TEST(ConfoundersTest, CycleTimeIsLearnedOnceANeighborIsFaster) {
   EXPECT_EQ(find_estimate(live.run_until(time), "weld", "cycle_time"), "1m6s");
 }
 
+// The real conveyor holds 12 parts instead of 14, so the twin's never fills.
+TEST(ConfoundersTest, LineBehindWhichTheQueueIsAtItsPeakMayBeBlocked) {
+  TestPlant live(format_series(
+      {create_station("side", 50 * kSecond), create_buffer("conveyor", 14),
+       create_station("framing", 52 * kSecond)},
+      {create_sensor("side", "counter"), create_sensor("framing", "counter")}));
+  for (int job = 0; job <= 1400; ++job) {
+    live.add_reading(1 + std::max(50 * job, 100 + 57 * (job - 14)) * kSecond,
+                     "side.counter", job);
+    live.add_reading((50 + 57 * job) * kSecond, "framing.counter", job);
+  }
+  EXPECT_EQ(find_estimate(live.run_until(kDay), "framing", "cycle_time"),
+            "57s");
+  EXPECT_EQ(find_estimate(live, "side", "cycle_time"), nullptr);
+}
+
+// The real loop has 10 skids instead of 12, and so a job every 66 s.
+TEST(ConfoundersTest, LineWhoseLoansAreAtTheirPeakMayLackCarriers) {
+  TestPlant live(format_plant_file(
+      R"({"name":"in","type":"source","next":"load"},
+         {"name":"skids","type":"carrier_pool","count":12,"return_time":"10m"},
+         {"name":"load","type":"station","cycle_time":"60s",
+          "load_carrier":"skids","next":"out"},
+         {"name":"out","type":"sink"})",
+      create_sensor("load", "counter").dump()));
+  add_counter_samples(live, "load.counter", {66 * kSecond, 66 * kSecond},
+                      kShift);
+  EXPECT_EQ(find_estimate(live.run_until(kShift), "load", "cycle_time"),
+            nullptr);
+}
+
+// Every 20 jobs, the inspection before the line rejects two parts in a row.
+TEST(ConfoundersTest, UnreportedRejectsAreNoFailuresOfTheNextLine) {
+  Json check = create_station("check", 50 * kSecond);
+  check.update({{"type", "inspection"},
+                {"rework", "repair"},
+                {"rework_rate", 0.01},
+                {"next", "wax"}});
+  Json repair = create_station("repair", kMinute);
+  repair["next"] = "out";
+  Json wax = create_station("wax", kMinute);
+  wax.update({{"mtbf", "10h"}, {"mttr", "5m"}});
+  TestPlant live(
+      format_series({check, repair, wax}, {create_sensor("wax", "counter")}));
+  for (int job = 0; job <= 1200; ++job)
+    live.add_reading((1 + job + job / 20 * 2) * kMinute, "wax.counter", job);
+  EXPECT_EQ(find_estimate(live.run_until(kDay), "wax", "mtbf"), nullptr);
+}
+
 // Two consecutive parts in 20 fail, and an inspection takes 80 s instead of 60.
 TEST(ConfoundersTest, VerdictChangesGiveARateOnlyIfAGateCountsTheParts) {
   Json check = create_station("check", kMinute);

@@ -150,6 +150,7 @@ ParameterEstimates estimate_parameters(const ObjectDefinition& object,
 }
 
 void end_estimation(Step& step, bool uses_estimates) {
+  step.erase_all_records<PeakContentRecord>();
   if (step.get_view().find_record<ObservationRecord>() == nullptr) return;
   const Duration cycle_time = step.get_parameters().process_time.mean;
   const Distribution mtbf = step.get_parameters().mtbf;

@@ -16,6 +16,8 @@ constexpr std::size_t kSimulatedJobCount = 4 * kSurveyJobCount;
 constexpr double kMaxCycleVariation = 0.25;
 // Bounds the time of a survey.
 constexpr std::size_t kMaxNeighborCount = 256;
+// As in is_in_line.
+constexpr double kMaxCoupledSlotCount = 3;
 
 struct LineStage {
   // Returns when the stage has a free slot for `job`.
@@ -181,6 +183,14 @@ double get_neighbor_down_share(const Step& step, ObjectIndex neighbor) {
              : compute_unreported_down_share(object, object.parameters);
 }
 
+bool samples_rejects(const PlantDefinition& plant,
+                     const ObjectDefinition& object) {
+  return object.parameters.rework_rate + object.parameters.scrap_rate > 0 &&
+         std::ranges::none_of(object.sensors, [&](SensorIndex sensor) {
+           return plant.sensors[sensor].kind == SensorKind::kVerdict;
+         });
+}
+
 LineMemberRecord get_declared_values(const ObjectDefinition& object) {
   return {object.parameters.process_time, object.parameters.capacity};
 }
@@ -305,6 +315,9 @@ LineNeighbors describe_line_neighbors(const Step& step, const LineModel& model,
                                           : neighbors.max_interval;
       interval = std::max(interval,
                           compute_neighbor_interval(step, entry, uses_changes));
+      neighbors.has_sampled_rejects |=
+          is_upstream && entry.slot_count <= kMaxCoupledSlotCount &&
+          samples_rejects(step.get_plant(), object);
       if (entry.is_counted) continue;
       neighbors.down_share += get_neighbor_down_share(step, entry.object);
       for (const ObjectIndex device : object.devices)

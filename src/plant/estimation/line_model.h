@@ -40,6 +40,9 @@ struct LineNeighbors {
   double max_interval = 0;
   // The sum of mttr / mtbf of those without a sensor for their failures.
   double down_share = 0;
+  // Whether the twin samples the rejects of an inspection that no store
+  // decouples from the line. Each real one is a gap between counts.
+  bool has_sampled_rejects = false;
 };
 
 // Returns mttr / mtbf, or 0 if a sensor reports the failures of `object`.

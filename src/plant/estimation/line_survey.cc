@@ -8,6 +8,7 @@
 
 #include "absl/container/flat_hash_set.h"
 #include "plant/estimation/line_model.h"
+#include "plant/estimation/neighbor_queries.h"
 #include "plant/estimation/observations.h"
 #include "plant/resources/failure_times.h"
 #include "plant/tracking/tracking_hooks.h"
@@ -70,13 +71,6 @@ struct DownShareMessage {
   std::array<std::uint8_t, 7> reserved{};
   NeighborDownShareRecord record;
 };
-
-// The values of Message::number in a kSupplyQuery.
-enum NeighborQuery : std::uint32_t { kHasWaitingPart, kHasFreeSlot };
-
-bool leads_to_reader(const Step& step, const Link& output) {
-  return step.get_plant().objects[output.peer].has_body_id_sensor;
-}
 
 // Whether this object of the line of `counter` waits for something outside it,
 // as far as the counter's queries do not tell.
@@ -291,6 +285,7 @@ std::optional<double> count_own_stops(const Step& step, const LineRecord& line,
           ObjectType::kSink;
   const double own_time = line.survey.expected_stop_time;
   if (!knows_space || line.pace.has_variable_cycle != 0 || own_time <= 0 ||
+      neighbors.has_sampled_rejects ||
       neighbors.max_interval >= 2 * line.pace.mean_interval)
     return std::nullopt;
   const double neighbor_share =
@@ -491,38 +486,6 @@ void update_line_neighbor(Step& step, ObjectIndex sender,
   slowest.is_removed = was_removed;
 }
 
-void query_line_neighbors(Step& step) {
-  const ObjectDefinition& station = step.get_object();
-  if (station.section.supplier != kNoObject) {
-    step.send_message(
-        station.section.supplier, 0,
-        {.kind = MessageKind::kSupplyQuery, .number = kHasWaitingPart});
-  }
-  // A reader grants no credit in advance.
-  for (std::size_t output = 0; output < station.count_regular_outputs();
-       ++output) {
-    if (!leads_to_reader(step, station.outputs[output])) continue;
-    step.send_message(
-        station.outputs[output].peer, 0,
-        {.kind = MessageKind::kSupplyQuery, .number = kHasFreeSlot});
-  }
-}
-
-void answer_neighbor_query(Step& step, ObjectIndex counter,
-                           std::uint32_t query) {
-  const std::uint32_t part_count = step.get_core().part_count;
-  const bool is_ready =
-      query == kHasFreeSlot
-          ? part_count < step.get_capacity() ||
-                step.has_type(ObjectType::kSink) ||
-                (part_count > 0 &&
-                 step.get_slot(part_count - 1).arrival_time == step.get_time())
-          : part_count > 0 && step.get_slot(0).stage == Stage::kFinished;
-  if (is_ready) return;
-  step.send_message(counter, 0,
-                    {.kind = MessageKind::kSupplyQuery, .flag = true});
-}
-
 void add_count_interval(const Step& step, double interval,
                         std::int64_t increase, LineRecord& line) {
   // Too much of the pace of several variable stations depends on their shapes.
@@ -668,10 +631,8 @@ void handle_estimation_message(Step& step, const Event& event) {
   } else if (message.kind == MessageKind::kNeighborDownShare) {
     step.upsert_record<NeighborDownShareRecord>(event.sender) =
         event.payload.decode<DownShareMessage>().record;
-  } else if (message.flag) {
+  } else if (handle_neighbor_query(step, event)) {
     mark_uneven(step.upsert_record<LineRecord>());
-  } else {
-    answer_neighbor_query(step, event.sender, message.number);
   }
 }
 

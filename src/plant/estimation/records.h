@@ -250,6 +250,15 @@ struct NeighborDownShareRecord {
   double share = 0;
 };
 
+// On a carrier pool of a counter's line, or on the last of the consecutive
+// stores behind it. The key is the counter's object.
+struct PeakContentRecord {
+  static constexpr RecordKind kKind = RecordKind::kPeakContent;
+
+  // The decaying maximum of the loans, or of the parts in those stores.
+  double content = 0;
+};
+
 // On an object with the flag kIsInLine.
 struct LineMembershipRecord {
   static constexpr RecordKind kKind = RecordKind::kLineMembership;

@@ -84,6 +84,7 @@ enum class RecordKind : std::uint16_t {
   kExpectedArrival = 84,
   kFlowGate = 85,
   kNeighborDownShare = 86,
+  kPeakContent = 87,
   kOrderBlock = 90,
   kOrderSource = 91,
   kPitch = 92,
