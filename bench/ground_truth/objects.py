@@ -23,9 +23,16 @@ class Deviations:
 
 
 class Environment:
-    """The clock, event queue and random stream that all objects share."""
+    """The clock, event queue and random streams that all objects share."""
 
-    def __init__(self, plant: Any, seed: int, breaks: Breaks, deviations: Deviations):
+    def __init__(
+        self,
+        plant: Any,
+        seed: int,
+        breaks: Breaks,
+        deviations: Deviations,
+        has_object_streams: bool,
+    ):
         self.plant = plant
         self.generator = random.Random(seed)
         self.breaks = breaks
@@ -37,9 +44,21 @@ class Environment:
         self.receivers: list["PlantObject"] = []
         self._events: list[tuple[float, int, Callable[[], None]]] = []
         self._event_count = 0
+        self._has_object_streams = has_object_streams
+        self._streams: dict[str, random.Random] = {}
 
-    def parse_distribution(self, text: str) -> Distribution:
-        return parse_distribution(text, self.generator)
+    def get_stream(self, name: str) -> random.Random:
+        """Returns the generator of the object `name`."""
+        if self._has_object_streams and name not in self._streams:
+            self._streams[name] = random.Random(self.generator.random())
+        return self._streams.get(name, self.generator)
+
+    def seed_streams(self, seed: int) -> None:
+        for name, stream in self._streams.items():
+            stream.seed(f"{seed} {name}")
+
+    def parse_distribution(self, text: str, name: str) -> Distribution:
+        return parse_distribution(text, self.get_stream(name))
 
     def schedule_event(self, time: float, action: Callable[[], None]) -> None:
         self._event_count += 1
@@ -54,12 +73,13 @@ class Environment:
                 receivers.pop().pull_parts()
         self.time = end_time
 
-    def create_part(self) -> "Part":
+    def create_part(self, name: str) -> "Part":
+        generator = self.get_stream(name)
         self.part_count += 1
         attributes = {}
         for key in ("variant", "color"):
             mix = self.plant.get(key + "s", {"": 1})
-            attributes[key] = self.generator.choices(list(mix), list(mix.values()))[0]
+            attributes[key] = generator.choices(list(mix), list(mix.values()))[0]
         return Part(f"VIN{self.part_count:08}", attributes)
 
 
@@ -98,7 +118,7 @@ class PlantObject:
         # Parts that it sent to another area or shipped.
         self.area_exit_count = 0
         self._travel_time = environment.parse_distribution(
-            entry.get("travel_time", entry.get("dwell_time", "0s"))
+            entry.get("travel_time", entry.get("dwell_time", "0s")), self.name
         )
 
     def link_objects(self, objects: dict[str, "PlantObject"]) -> None:
@@ -184,7 +204,7 @@ class Buffer(PlantObject):
         indexes = range(len(self.successors))
         if self.entry.get("routing") == "percentage":
             shares = [self.entry["shares"][x.name] for x in self.successors]
-            generator = self.environment.generator
+            generator = self.environment.get_stream(self.name)
             (self._receiver_index,) = generator.choices(indexes, shares)
         else:
             self._receiver_index = (self._receiver_index + 1) % len(indexes)
@@ -207,7 +227,7 @@ class Source(PlantObject):
         return self.environment.is_on_shift
 
     def release_part(self, receiver: PlantObject) -> Part:
-        part = self.environment.create_part()
+        part = self.environment.create_part(self.name)
         self.area_exit_count += receiver.area != self.area
         self.tag_reads.append((self.environment.time, part.tag))
         return part
@@ -229,7 +249,7 @@ class CarrierPool(PlantObject):
         self.free_count: int = entry["count"]
         self.stations: list[Station] = []
         self.return_time = environment.parse_distribution(
-            entry.get("return_time", "0s")
+            entry.get("return_time", "0s"), self.name
         )
 
     def add_carrier(self) -> None:
@@ -250,18 +270,21 @@ class FailureProcess:
 
     def __init__(self, entry: Any, environment: Environment) -> None:
         self.name: str = entry["name"]
-        self._mtbf = environment.parse_distribution(entry["mtbf"])
-        self._mttr = environment.parse_distribution(entry["mttr"])
+        self._mtbf = environment.parse_distribution(entry["mtbf"], self.name)
+        self._mttr = environment.parse_distribution(entry["mttr"], self.name)
         self._rate_factor = environment.deviations.failure_rate_factor
         # The station's cumulative working time at the next failure.
-        self.failure_work_time = self._mtbf.draw_value() / self._rate_factor
+        self.failure_work_time = self.draw_interval()
         # The times of each failure and its repair.
         self.outages: list[tuple[float, float]] = []
+
+    def draw_interval(self) -> float:
+        return self._mtbf.draw_value() / self._rate_factor
 
     def add_outage(self, time: float) -> float:
         """Returns the end of the repair."""
         self.outages.append((time, time + self._mttr.draw_value()))
-        self.failure_work_time += self._mtbf.draw_value() / self._rate_factor
+        self.failure_work_time += self.draw_interval()
         return self.outages[-1][1]
 
 
@@ -282,15 +305,17 @@ class Station(PlantObject):
 
     def __init__(self, entry: Any, environment: Environment) -> None:
         super().__init__(entry, environment)
-        self.cycle_time = environment.parse_distribution(entry["cycle_time"])
+        self.cycle_time = environment.parse_distribution(entry["cycle_time"], self.name)
         self.failure_processes: list[FailureProcess] = []
         self.carrier_pool: Optional[CarrierPool] = None
         self.components: list[PlantObject] = []
         # The time and tag of each arrival.
         self.tag_reads: list[tuple[float, str]] = []
         self.completion_times: list[float] = []
+        # A planned stop, which precedes the next job.
+        self.pending_stop_time = 0.0
         self._micro_stop_time = environment.parse_distribution(
-            environment.deviations.micro_stop_time
+            environment.deviations.micro_stop_time, self.name
         )
         self._is_waiting = False
         self._remaining_share = 1.0
@@ -302,6 +327,12 @@ class Station(PlantObject):
     def add_failures(self, entry: Any) -> None:
         if "mtbf" in entry:
             self.failure_processes.append(FailureProcess(entry, self.environment))
+            self._sort_failures()
+
+    def redraw_failures(self) -> None:
+        """Replaces the pending failure times, which must be exponential."""
+        for process in list(self.failure_processes):
+            process.failure_work_time = self._work_time + process.draw_interval()
             self._sort_failures()
 
     def _sort_failures(self) -> None:
@@ -360,16 +391,18 @@ class Station(PlantObject):
             return 0
         row = changeover.get("matrix", {}).get(previous_value, {})
         text = row.get(self._setup_value, changeover["time"])
-        return self.environment.parse_distribution(text).draw_value()
+        return self.environment.parse_distribution(text, self.name).draw_value()
 
     def _draw_job_end(self, part: Part) -> float:
         environment = self.environment
         deviations = environment.deviations
         add_shift_time = environment.breaks.add_shift_time
-        time = environment.time
+        time = environment.time + self.pending_stop_time
+        self.pending_stop_time = 0
         if "changeover" in self.entry:
             time = add_shift_time(time, self._draw_setup_time(part))
-        if environment.generator.random() < deviations.micro_stop_probability:
+        generator = environment.get_stream(self.name)
+        if generator.random() < deviations.micro_stop_probability:
             time = add_shift_time(time, self._micro_stop_time.draw_value())
         factor = deviations.time_factor * self._remaining_share
         end_work_time = self._work_time + factor * self.cycle_time.draw_value()

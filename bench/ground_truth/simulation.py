@@ -17,7 +17,7 @@ from ground_truth.objects import (
     Source,
     Station,
 )
-from ground_truth.timing import Breaks
+from ground_truth.timing import Breaks, Distribution, parse_duration
 
 # A Monday.
 START = datetime(2027, 1, 4, 6, tzinfo=timezone.utc)
@@ -56,13 +56,17 @@ class GroundTruth:
         duration: float,
         deviations: Deviations = Deviations(),
         stop_edges: Iterable[float] = (),
+        has_object_streams: bool = False,
     ) -> None:
-        """`stop_edges` begin and end stops of all stations, outside the breaks."""
+        """`stop_edges` begin and end stops of all stations, outside the breaks.
+
+        With `has_object_streams`, each object has its own random numbers.
+        """
         self.seed = seed
         self.duration = duration
         self.breaks = Breaks(plant, START, duration)
         self.breaks.edges = sorted([*self.breaks.edges, *stop_edges])
-        self._environment = Environment(plant, seed, self.breaks, deviations)
+        self._environment = Environment(plant, seed, self.breaks, deviations, has_object_streams)
         self.objects = {
             entry["name"]: OBJECT_TYPES[entry["type"]](entry, self._environment)
             for entry in plant["objects"]
@@ -85,7 +89,7 @@ class GroundTruth:
             count = member.entry.get("initial_parts", 0)
             for index in range(count):
                 share = (index + self._environment.generator.random()) / count
-                member.admit_part(self._environment.create_part(), share)
+                member.admit_part(self._environment.create_part(member.name), share)
         for station in self.stations:
             if station.carrier_pool:
                 self._load_initial_carriers(station, station.carrier_pool)
@@ -121,6 +125,32 @@ class GroundTruth:
             self._environment.run_until(time)
             samples.append(self.take_sample())
         return samples
+
+    def apply_change(self, change: Any) -> None:
+        """Supports `stop_for`, a factor for `cycle_time`, and a larger `capacity`."""
+        member = self.objects[change["object"]]
+        if "capacity" in change.get("set", {}):
+            member.capacity = change["set"]["capacity"]
+            self._environment.receivers.append(member)
+            return
+        assert isinstance(member, Station)
+        if "stop_for" in change:
+            member.pending_stop_time = parse_duration(change["stop_for"])
+            return
+        factor = float(change["set"]["cycle_time"].removeprefix("*"))
+        former = member.cycle_time
+        member.cycle_time = Distribution(
+            factor * former.mean, lambda: factor * former.draw_value()
+        )
+
+    def count_next_jobs(self, horizon: float, seed: int) -> int:
+        """Runs for `horizon`, with the objects' random numbers from `seed`."""
+        job_count = self.take_sample().job_count
+        self._environment.seed_streams(seed)
+        for station in self.stations:
+            station.redraw_failures()
+        self._environment.run_until(self._environment.time + horizon)
+        return self.take_sample().job_count - job_count
 
     def take_sample(self) -> Sample:
         time = self._environment.time

@@ -102,10 +102,12 @@ def test_record_compares_each_forecast_with_the_committed_jobs(api, learned_time
     assert newest["id"] in [x["id"] for x in answer["forecasts"]]
 
 
-def test_estimates_remove_the_bias_against_the_ground_truth():
-    arguments = ["--plant=counted-line", "--time-factor=1.1", "--replications=5"]
+@pytest.mark.parametrize("parameters", ["modeled", "estimated"])
+def test_estimates_remove_the_bias_against_the_ground_truth(parameters):
+    arguments = ["--time-factor=1.1", "--replications=5", "--shifts=25"]
+    arguments += [f"--parameters={parameters}", "--sensors", "line-counters"]
+    arguments += ["faults+readers+line-counters"]
     options = forecast_accuracy.create_parser().parse_args(arguments)
-    results = forecast_accuracy.forecast_shifts(options, 1)
-    for (_, parameters), shifts in results.items():
-        bias = forecast_accuracy.compute_bias(shifts)
+    for run in forecast_accuracy.run_backtest(options, "counted-line", 1).values():
+        bias = forecast_accuracy.compute_bias([run])
         assert bias > 7 if parameters == "modeled" else abs(bias) < 1.5
