@@ -135,7 +135,8 @@ def run_backtest(
     runs = {}
     for sensor_set in options.sensors:
         with tempfile.TemporaryDirectory(prefix="twinwarp-") as name:
-            directory = Path(options.output or name, f"{plant_name}-{sensor_set}-{seed}")
+            directory = Path(options.output or name)
+            directory /= f"{plant_name}-{sensor_set}-{seed}"
             twins = replay_readings(options, modeled, truth, sensor_set, directory)
             accuracy.write_true_samples(directory, samples)
         shifts = [

@@ -66,7 +66,9 @@ class GroundTruth:
         self.duration = duration
         self.breaks = Breaks(plant, START, duration)
         self.breaks.edges = sorted([*self.breaks.edges, *stop_edges])
-        self._environment = Environment(plant, seed, self.breaks, deviations, has_object_streams)
+        self._environment = Environment(
+            plant, seed, self.breaks, deviations, has_object_streams
+        )
         self.objects = {
             entry["name"]: OBJECT_TYPES[entry["type"]](entry, self._environment)
             for entry in plant["objects"]
