@@ -9,7 +9,6 @@ A case that it reproduced has an "Expected failure" in its file and an entry in 
 | Case | File |
 |---|---|
 | `feed` misses a correction whose response is lost, if it and a later reading are sealed before the retry | [feed-miscounts-resends](bugs/feed-miscounts-resends.md) |
-| A cancellation after a failover loses the dead node's last replications | [cancel_after_failover_drops_result](bugs/cancel_after_failover_drops_result.md) |
 | Repeated overloads can exceed `memory_budget`, since queries, repairs, backups and the log hold a whole compressed segment or tail | [overload_exceeds_memory](bugs/overload_exceeds_memory.md) |
 | The lag can grow with a very large plan at a high rate, or with unceasing changes of the settings | [order_table_deltas_stall_node](bugs/order_table_deltas_stall_node.md), [repeated_settings_stall_commit](bugs/repeated_settings_stall_commit.md) |
 
