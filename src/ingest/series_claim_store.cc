@@ -41,20 +41,13 @@ SeriesClaimStore::SeriesClaimStore(Storage& storage) : storage_(storage) {
                  if (pages_.back().claims.claims().empty()) pages_.pop_back();
                  return true;
                });
-  const std::string begin_key = encode_key(kClaimPrefix, {});
-  const std::string end_key = get_prefix_end(kClaimPrefix);
-  bool has_single_claims = false;
-  storage.scan(begin_key, end_key,
-               [&](std::string_view, std::string_view value) {
+  storage.scan(encode_key(kClaimPrefix, {}), get_prefix_end(kClaimPrefix),
+               [this](std::string_view, std::string_view value) {
                  auto claim = parse_message<pb::SeriesClaim>(value);
                  merge_claim(claim, /*replaces_scope=*/false);
-                 has_single_claims = true;
+                 has_single_claims_ = true;
                  return true;
                });
-  if (!has_single_claims) return;
-  WriteBatch batch = take_modified_pages();
-  batch.erase_range(begin_key, end_key);
-  storage.write(std::move(batch), {});
 }
 
 void SeriesClaimStore::store_claims(pb::SeriesClaims claims,
@@ -62,7 +55,8 @@ void SeriesClaimStore::store_claims(pb::SeriesClaims claims,
                                     Callback<pb::SeriesClaims> reply) {
   for (pb::SeriesClaim& claim : *claims.mutable_claims())
     merge_claim(claim, replaces_scope);
-  const bool has_changes = !modified_page_indexes_.empty();
+  const bool has_changes =
+      !modified_page_indexes_.empty() || has_single_claims_;
   if (has_changes) ++pending_write_count_;
   if (pending_write_count_ == 0) return reply(std::move(claims));
   // An empty batch still waits for the earlier ones.
@@ -122,6 +116,9 @@ WriteBatch SeriesClaimStore::take_modified_pages() {
     batch.put(encode_key(kClaimPagePrefix, {pages_[index].number}),
               pages_[index].claims.SerializeAsString());
   }
+  if (std::exchange(has_single_claims_, false))
+    batch.erase_range(encode_key(kClaimPrefix, {}),
+                      get_prefix_end(kClaimPrefix));
   return batch;
 }
 

@@ -17,12 +17,13 @@ inline constexpr int kMaxClaimsPerCall = 500;
 // A bridge truncates a longer tag.
 inline constexpr std::size_t kMaxClaimTagBytes = 1024;
 
-// The key of a single claim, which the next start moves into a page.
+// The key of a single claim, which the next store_claims moves into a page.
 std::string get_claim_key(const std::string& sensor);
 
 // One control node's claims. They are in memory, and on disk in pages.
 class SeriesClaimStore {
  public:
+  // Writes nothing, because the previous release may yet open the disk again.
   explicit SeriesClaimStore(Storage& storage);
 
   // Keeps the first claim of each sensor, or else the first confirmed one, and
@@ -62,6 +63,8 @@ class SeriesClaimStore {
   // By sensor.
   absl::flat_hash_map<std::string, Entry> entries_;
   std::set<std::size_t> modified_page_indexes_;
+  // On disk; see get_claim_key.
+  bool has_single_claims_ = false;
   std::uint64_t digest_ = 0;
   std::size_t pending_write_count_ = 0;
 };

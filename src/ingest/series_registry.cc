@@ -83,6 +83,9 @@ SeriesRegistry::SeriesRegistry(const NodeContext& context)
     unread_voters_.push_back(voter);
     copy_claims(voter);
   }
+  // With other voters, copy_claims moves the single claims into pages.
+  if (unread_voters_.empty())
+    store_.store_claims({}, /*replaces_scope=*/false, [](const auto&) {});
 }
 
 std::size_t SeriesRegistry::count_unread_voters(

@@ -77,6 +77,16 @@ TEST_F(SeriesClaimTest, RestartedControlNodeKnowsItsOwnersWithoutARound) {
   expect_owner("a", "a");
 }
 
+// The previous release reads no pages, and may still open such a disk.
+TEST_F(SeriesClaimTest, ANodeWithoutPeersKeepsItsSingleClaims) {
+  ScriptedCluster& cluster = start_cluster();
+  cluster.stop_nodes(cluster.list_nodes());
+  store_unconfirmed_claims(0, "a");
+  cluster.start_nodes({0});
+  cluster.run_for(10 * kSecond);
+  EXPECT_TRUE(cluster.get_disk(0).image.contains(get_claim_key("0")));
+}
+
 TEST_F(SeriesClaimTest, OwnerSurvivesTheReplacementOfEachDisk) {
   ScriptedCluster& cluster = start_cluster();
   expect_owner("a", "a");
