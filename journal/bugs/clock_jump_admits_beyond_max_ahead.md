@@ -9,3 +9,6 @@
 - **Second fix.** A lead of up to 1.5 s, or one from a fast clock, still counted as confirmed. A primary now accepts only by the time that a quorum
   of clocks has shown, and the router repeats the readings between that limit and the primary's own.
   Test: `AdmissionLimitTest.AShortClockJumpAdmitsNoReadingBeyondMaxAhead`.
+- **Third fix.** Both limits rose with each repetition. So a batch with a reading for each millisecond across `max_ahead` always had one between them, and got 503
+  after 2.8 s instead of 422. The primary now fixes the upper limit for each request, admits the other readings at once, and lets only those in between wait.
+  Test: `AdmissionLimitTest.ADenseBatchAcrossMaxAheadIsDecided`.

@@ -117,9 +117,7 @@ void PrimaryAdmission::schedule_admission() {
 }
 
 void PrimaryAdmission::decide_request(Request pending) {
-  absl::Status status = check_revision(pending);
-  if (status.ok()) status = check_request(pending.readings);
-  if (!status.ok()) {
+  if (absl::Status status = check_request(pending); !status.ok()) {
     queue_.release_readings(pending.readings.size());
     return pending.reply(std::move(status));
   }
@@ -165,12 +163,23 @@ void PrimaryAdmission::decide_readings(
   const std::vector<MergedRun> runs = merge_with_tails(request, readings);
   TimestampQuota quota(context_.model, readings.size());
   const Time floor = view_.get_retention_floor(context_.get_settings());
+  const Time max_admissible_time = get_max_admissible_time();
+  if (clock_.is_confirmed()) {
+    request.max_time =
+        std::min<Time>(request.max_time,
+                       clock_.get_time() + context_.get_settings().max_ahead());
+  }
   ReadingSet admitted;
   std::map<SegmentId, std::vector<Lookup>> lookups;
   for (std::size_t index = 0; index < readings.size(); ++index) {
     const std::size_t position = positions[index];
     const Reading& reading = readings[index];
     if (reading.time < floor) continue;
+    if (reading.time > max_admissible_time &&
+        reading.time <= request.max_time) {
+      request.early_positions.push_back(position);
+      continue;
+    }
     const LpIndex lp = context_.model.get_sensor_lp(reading.sensor);
     const Segment& tail = replicas_.find_replica(lp)->tail;
     if (reading.time > context_.genesis.start_time() &&
@@ -219,7 +228,7 @@ void PrimaryAdmission::decide_readings(
   // Reports and grants wait for the readings before their time, so those need
   // not be durable.
   if (request.watermark && request.is_whole_batch &&
-      request.deferred_positions.empty()) {
+      !request.has_waiting_readings()) {
     grant_relay_.add_watermark(request.source, *request.watermark,
                                request.source_version);
   }
@@ -256,11 +265,12 @@ void PrimaryAdmission::restore_last_write(Request& request,
       (request.is_outdated() && !run.has_new_values)) {
     return;
   }
-  Reading last_stored =
-      *std::prev(find_stored_run(get_tail(last.sensor).readings, last).last);
-  if (const ReadingRange added = find_stored_run(admitted, last);
-      added.first != added.last) {
-    last_stored = std::max(last_stored, *std::prev(added.last), ReadingOrder());
+  Reading last_stored = last;
+  for (const ReadingSet* known :
+       {&get_tail(last.sensor).readings, &std::as_const(admitted)}) {
+    const auto [begin, end] = find_stored_run(*known, last);
+    if (begin != end)
+      last_stored = std::max(last_stored, *std::prev(end), ReadingOrder());
   }
   const std::optional<Reading> resend = resend_planner_.plan_restoration(
       is_superseded(request, last.sensor) ? run.previous_value : last.value,
@@ -295,6 +305,21 @@ void PrimaryAdmission::decide_deferred_readings() {
     const RequestId id = entry->first;
     if (!entry->second.deferred_positions.empty()) {
       decide_readings(id, std::exchange(entry->second.deferred_positions, {}));
+    }
+    entry = requests_.upper_bound(id);
+  }
+}
+
+void PrimaryAdmission::decide_early_readings() {
+  for (auto entry = requests_.begin(); entry != requests_.end();) {
+    const RequestId id = entry->first;
+    if (Request& request = entry->second; !request.early_positions.empty()) {
+      if (const absl::Status status = check_request(request); status.ok()) {
+        decide_readings(id, std::exchange(request.early_positions, {}));
+      } else {
+        // The code of `status` would imply that no reading is stored.
+        finish_step(id, absl::UnavailableError(status.message()));
+      }
     }
     entry = requests_.upper_bound(id);
   }
@@ -450,6 +475,7 @@ void PrimaryAdmission::tick() {
   const Time now = context_.get_running_time();
   queue_.refuse_requests(now - kMaxQueueDuration, now);
   fail_requests(now - kRequestTimeout);
+  decide_early_readings();
   schedule_admission();
 }
 
@@ -516,27 +542,16 @@ bool PrimaryAdmission::has_sensor(const Reading& generated) const {
       ->model->has_sensor(generated.sensor);
 }
 
-absl::Status PrimaryAdmission::check_request(
-    const std::vector<Reading>& readings) const {
+absl::Status PrimaryAdmission::check_request(const Request& request) const {
+  TWINWARP_RETURN_IF_ERROR(check_revision(request));
   const auto refuse = [this](std::string_view reason) {
     return absl::FailedPreconditionError(
         fmt::format("node {} {}", context_.get_index(), reason));
   };
-  // Between these times, max_ahead is exceeded only if this node's monotonic
-  // clock has jumped. The next wave decides that.
-  const Time max_admissible_time = get_max_admissible_time();
-  const Time max_undecidable_time =
-      clock_.is_confirmed()
-          ? clock_.get_time() + context_.get_settings().max_ahead()
-          : kMaxTime;
-  for (const Reading& reading : readings) {
+  for (const Reading& reading : request.readings) {
     const LpIndex lp = context_.model.get_sensor_lp(reading.sensor);
     if (get_primary(view_.configuration, lp) != context_.get_index()) {
       return refuse(fmt::format("is not the primary of LP {}", lp));
-    }
-    if (reading.time > max_admissible_time &&
-        reading.time <= max_undecidable_time) {
-      return refuse("does not know the cluster's time yet");
     }
   }
   if (!writer_.get_status().ok()) {
@@ -563,7 +578,7 @@ Admission PrimaryAdmission::decide_reading(const Reading& reading,
         std::max(request.latest_refused_time, reading.time);
     return Admission::kTooLate;
   }
-  if (reading.time > get_max_admissible_time()) return Admission::kTooFarAhead;
+  if (reading.time > request.max_time) return Admission::kTooFarAhead;
   return Admission::kAccepted;
 }
 
@@ -638,7 +653,7 @@ void PrimaryAdmission::finish_if_decided(RequestId id) {
 }
 
 bool PrimaryAdmission::is_decided(const Request& request) const {
-  return request.awaited_count == 0 && request.deferred_positions.empty() &&
+  return request.awaited_count == 0 && !request.has_waiting_readings() &&
          request.latest_refused_time <= commit_time_;
 }
 

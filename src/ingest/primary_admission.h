@@ -69,6 +69,9 @@ class PrimaryAdmission {
   using RequestId = std::uint64_t;
   struct Request {
     bool is_outdated() const { return origin && origin->is_outdated; }
+    bool has_waiting_readings() const {
+      return !deferred_positions.empty() || !early_positions.empty();
+    }
 
     Callback<pb::AdmitReply> reply;
     Time start_time = 0;
@@ -87,6 +90,13 @@ class PrimaryAdmission {
     std::uint64_t source_version = 0;
     // The readings that wait for the revocation of a grant.
     std::vector<std::size_t> deferred_positions;
+    // Later readings exceed max_ahead. It never rises, so that a request with
+    // dense timestamps is decided.
+    Time max_time = kMaxTime;
+    // The readings between get_max_admissible_time() and max_time. They exceed
+    // max_ahead only if this node's monotonic clock has jumped, which the next
+    // waves show.
+    std::vector<std::size_t> early_positions;
     std::vector<Resend> resends;
     std::uint32_t revision = 0;
     // Set if `readings` do not have the sequences under which they are stored.
@@ -132,6 +142,7 @@ class PrimaryAdmission {
            write_order_.is_superseded(sensor, *request.origin);
   }
   void decide_deferred_readings();
+  void decide_early_readings();
   // The latest time at which no reading can be stored now.
   Time get_frozen_time() const {
     return std::max(closed_time_, grants_.get_granted_time());
@@ -143,7 +154,7 @@ class PrimaryAdmission {
   absl::Status check_revision(const Request& request) const;
   // Whether the sensor of a resend or an outage exists at its time.
   bool has_sensor(const Reading& generated) const;
-  absl::Status check_request(const std::vector<Reading>& readings) const;
+  absl::Status check_request(const Request& request) const;
   Admission decide_reading(const Reading& reading, const ReadingSet& stored,
                            const ReadingSet& admitted, Request& request) const;
   void search_segment(RequestId id, SegmentId segment,

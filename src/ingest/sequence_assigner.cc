@@ -97,9 +97,10 @@ std::vector<MergedRun> assign_sequences(
     const bool is_stored = stored_run.first != stored_run.last;
     const bool has_new_values =
         merge_run(run, stored_run, is_stored && is_superseded(last.sensor));
-    if (!is_stored) return;
+    if (!is_stored && run.size() == 1) return;
     const Value previous_value =
-        std::prev(stored_run.last)->value.without_original_time();
+        is_stored ? std::prev(stored_run.last)->value.without_original_time()
+                  : last.value;
     if (has_new_values || last.value != previous_value) {
       merged_runs.push_back({static_cast<std::size_t>(&last - readings.data()),
                              previous_value, has_new_values});

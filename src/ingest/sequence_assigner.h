@@ -20,20 +20,20 @@ void assign_occurrence_indexes(
     std::span<Reading> readings,
     absl::FunctionRef<bool(SensorIndex)> is_event_sensor);
 
-// A run of a request whose sensor and time have stored readings.
+// A run of a request whose last value may not be the last stored one.
 struct MergedRun {
   // The index of the run's last reading.
   std::size_t last_index = 0;
-  // Of the last reading or resend that was stored before.
+  // Of the last reading or resend that was stored before, or else of the run's
+  // last reading.
   Value previous_value;
   bool has_new_values = false;
 };
 
 // Replaces the occurrence index of each reading with the sequence under which
-// it is, or is to be, stored. Returns the runs that add to stored ones, or end
-// with another value. `is_superseded` tells whether the stored readings of a
-// sensor are from a later request. Requires: the readings of each run are
-// consecutive.
+// it is, or is to be, stored. Returns the runs that may need a resend.
+// `is_superseded` tells whether the stored readings of a sensor are from a
+// later request. Requires: the readings of each run are consecutive.
 std::vector<MergedRun> assign_sequences(
     std::span<Reading> readings,
     absl::FunctionRef<const ReadingSet&(SensorIndex)> get_stored_readings,

@@ -21,6 +21,25 @@ TEST_F(AdmissionLimitTest, AShortClockJumpAdmitsNoReadingBeyondMaxAhead) {
       testing::ElementsAre(Admission::kTooFarAhead, Admission::kAccepted));
 }
 
+TEST_F(AdmissionLimitTest, ADenseBatchAcrossMaxAheadIsDecided) {
+  ScriptedCluster& cluster = start_cluster();
+  const Time now = cluster.get_time();
+  const Time max_time =
+      now + cluster.get_service(3).get_genesis().settings().max_ahead();
+  IngestBatch batch{.readings = {{now + 5 * kMillisecond, 3}}};
+  for (int index = -100; index < 10000; ++index)
+    batch.readings.push_back({max_time + index * kMillisecond, 3});
+  const auto result = write_batch(3, batch);
+  ASSERT_TRUE(result.ok()) << result.status();
+  for (std::size_t index = 0; index < batch.readings.size(); ++index) {
+    const Duration excess = batch.readings[index].time - max_time;
+    if (std::abs(excess) < 10 * kMillisecond) continue;
+    ASSERT_EQ(result->admissions[index],
+              excess < 0 ? Admission::kAccepted : Admission::kTooFarAhead)
+        << "index=" << index;
+  }
+}
+
 TEST(TimestampQuotaTest, CountsStoredAndNewReadingsOfOneLpAndTime) {
   const PartitionedModel model{.sensor_lps = {0, 0, 1}};
   ReadingSet stored = {{4}, {6}};

@@ -32,6 +32,8 @@ CASES = {
     "two_pulses": ("cycle_complete", "", ["01", "0101", "0101"], "0101"),
     "split_retry": ("cycle_complete", "", ["01", "0", "1"], "01(0)(1)"),
     "recovered_event": ("cycle_complete", "", ["1-1", "1-1"], "1-(1)"),
+    "recovered_count": ("counter", "", ["5-5"], "5-(5)"),
+    "recovered_body_id": ("body_id", "", ["9-99"], "9-(9)"),
     "retry_with_heartbeat": ("cycle_complete", ORDERED, ["01", "01a"], "01"),
     "delayed_copy": ("fault", ORDERED, ["1a0b", "1a"], "10"),
     "equal_heartbeat": ("fault", ORDERED, ["10a", "1a"], "10(1)"),
