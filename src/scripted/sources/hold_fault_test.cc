@@ -375,31 +375,61 @@ TEST_F(HoldFaultTest, AHoldThatIsLostDuringAnEditIsLoggedAfterAFailover) {
   EXPECT_TRUE(is_logged);
 }
 
-// The jump precedes the first directive, so no other node has a steady time.
-TEST_F(HoldFaultTest, AHoldSurvivesAClockJumpOfARestartedCoordinator) {
-  constexpr Duration kMaxHold = 2 * kSecond;
-  ClusterOptions options{.node_count = 6};
-  options.settings.set_max_hold(kMaxHold);
-  ScriptedCluster& cluster = start_cluster(options);
-  const auto knows_time = [&](NodeIndex node) {
-    return cluster.get_service(node).get_cluster_time().ok();
-  };
-  send_heartbeat();
+// The clocks of node 0 jump while no other node has a steady time.
+class HoldClockJumpTest : public SourceFixture {
+ protected:
+  static constexpr Duration kMaxHold = 2 * kSecond;
+
+  void SetUp() override {
+    ClusterOptions options{.node_count = 6};
+    options.settings.set_max_hold(kMaxHold);
+    start_cluster(options);
+    send_heartbeat();
+  }
+  bool knows_time(NodeIndex node) {
+    return get_cluster().get_service(node).get_cluster_time().ok();
+  }
+  // The health check waits for node 5, which delays the first directive.
+  void advance_clocks_before_first_directive() {
+    ScriptedCluster& cluster = get_cluster();
+    ASSERT_TRUE(cluster.run_until(10 * kSecond, [&] { return knows_time(0); }));
+    cluster.get_machine(0).clock_error = 10 * kMinute;
+    cluster.get_machine(0).monotonic_clock_error = 10 * kMinute;
+    cluster.run_for(200 * kMillisecond);
+    cluster.start_nodes({5});
+  }
+  // Expects max_hold to count from `retry_duration` after node 2 accepts
+  // requests.
+  void expect_hold_after_synchronization(Duration timeout,
+                                         Duration retry_duration) {
+    ScriptedCluster& cluster = get_cluster();
+    ASSERT_FALSE(knows_time(2));
+    ASSERT_TRUE(cluster.run_until(timeout, [&] { return knows_time(2); }));
+    cluster.run_for(retry_duration + kMaxHold / 2);
+    EXPECT_EQ(read_source_state(), "behind");
+    cluster.run_for(kMaxHold);
+    EXPECT_EQ(read_source_state(), "expired");
+  }
+};
+
+TEST_F(HoldClockJumpTest, AHoldSurvivesAClockJumpOfARestartedCoordinator) {
+  ScriptedCluster& cluster = get_cluster();
   cluster.stop_nodes(cluster.list_nodes());
   cluster.run_for(10 * kSecond);
-  // The health check waits for node 5, which delays the first directive.
   cluster.start_nodes({0, 1, 2, 3, 4});
-  ASSERT_TRUE(cluster.run_until(10 * kSecond, [&] { return knows_time(0); }));
-  cluster.get_machine(0).clock_error = 10 * kMinute;
-  cluster.get_machine(0).monotonic_clock_error = 10 * kMinute;
-  cluster.run_for(200 * kMillisecond);
-  cluster.start_nodes({5});
-  ASSERT_FALSE(knows_time(2));
-  ASSERT_TRUE(cluster.run_until(10 * kSecond, [&] { return knows_time(2); }));
-  cluster.run_for(kMaxHold / 2);
-  EXPECT_EQ(read_source_state(), "behind");
-  cluster.run_for(kMaxHold);
-  EXPECT_EQ(read_source_state(), "expired");
+  advance_clocks_before_first_directive();
+  expect_hold_after_synchronization(kSecond, /*retry_duration=*/0);
+}
+
+// Node 0 has no cold start, so three agreeing wall-clocks do not correct it.
+TEST_F(HoldClockJumpTest, AHoldSurvivesWhileRestartedNodesLackTheTime) {
+  ScriptedCluster& cluster = get_cluster();
+  cluster.stop_nodes({1, 2, 3, 4, 5});
+  cluster.run_for(10 * kSecond);
+  cluster.start_nodes({1, 2, 3, 4});
+  advance_clocks_before_first_directive();
+  cluster.run_for(kSecond);
+  expect_hold_after_synchronization(10 * kSecond, kClientRetryDuration);
 }
 
 TEST_F(HoldFaultTest, APausedPrimaryAdmitsAReadingThatPrecededTheWaves) {
