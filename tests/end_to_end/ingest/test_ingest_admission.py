@@ -9,14 +9,18 @@ from urllib.parse import urlsplit
 
 import pytest
 
-from end_to_end.ingest.test_ingest_memory import PLANT
+from end_to_end.ingest.test_ingest_memory import (
+    PLANT,
+    create_partitioned_plant,
+    encode_burst,
+)
 from ingest_support import SECOND, list_holding_sources
 from local_cluster import wait_until
 
 
-def start_small_node(start_cluster, max_hold="5m"):
+def start_small_node(start_cluster, max_hold="5m", plant=PLANT):
     options = ("--memory-budget=64MiB", "--forecast-horizon=0s")
-    return start_cluster(*options, f"--max-hold={max_hold}", plant=PLANT, node_count=1)
+    return start_cluster(*options, f"--max-hold={max_hold}", plant=plant, node_count=1)
 
 
 def post_readings(cluster, body):
@@ -60,27 +64,35 @@ def test_backlog_whose_watermark_follows_it_is_committed(start_cluster):
     cluster.wait_for_commit(end_time)
 
 
-def test_second_holder_is_admitted_without_a_watermark(start_cluster):
-    cluster = start_small_node(start_cluster)
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_second_holder_is_admitted_without_a_watermark(start_cluster, is_restarted):
+    plant = create_partitioned_plant(lp_count=8)
+    cluster = start_small_node(start_cluster, plant=plant)
     start_time = max(start_hold(cluster, source) for source in ("first", "second"))
     for source, watermark in (("first", start_time), ("second", start_time + 1)):
         body = {"source": source, "watermark": watermark, "readings": []}
         post_readings(cluster, body)
     cluster.wait_for_commit(start_time)
+    if is_restarted:
+        cluster.kill_node(0)
+        cluster.start_node(0)
     times = itertools.count(start_time + 2)
 
-    def encode_request(source, reading_count):
-        readings = encode_readings(itertools.islice(times, reading_count))
-        return b'{"source":"%s",%s}' % (source, readings)
+    def send_reading(source):
+        body = b'{"source":"%s",%s}' % (source, encode_readings([next(times)]))
+        return cluster.send_request("POST", "/v1/readings", body)
 
-    def exhaust_memory():
-        post_readings(cluster, encode_request(b"first", 100_000))
-        body = encode_request(b"non-holder", 1)
-        return cluster.send_request("POST", "/v1/readings", body).status == 503
+    # Other readings are spilled, but the engine loads all of one timestamp.
+    burst_time = time.time_ns() + 15 * SECOND
+    for sensor in plant["sensors"]:
+        post_readings(cluster, encode_burst("first", sensor["name"], burst_time))
 
-    wait_until(exhaust_memory)
-    post_readings(cluster, encode_request(b"first", 100_000))
-    post_readings(cluster, encode_request(b"second", 1))
+    def is_memory_exhausted():
+        return b"short of memory_budget" in send_reading(b"non-holder").body
+
+    wait_until(is_memory_exhausted)
+    assert any(send_reading(b"second").status == 200 for _ in range(3))
+    assert is_memory_exhausted()
 
 
 def test_large_requests_of_several_sources_are_committed(start_cluster):

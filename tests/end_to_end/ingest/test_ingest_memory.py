@@ -1,8 +1,11 @@
 """Invalid bodies and dense readings stay within a node's memory_budget."""
 
 import contextlib
+import copy
 import time
 from concurrent.futures import ThreadPoolExecutor
+
+import pytest
 
 from ingest_support import SECOND
 from local_cluster import read_peak_memory_mib, wait_until
@@ -19,11 +22,32 @@ PLANT = {
 BUDGET_MIB = 128
 
 
+def create_partitioned_plant(lp_count):
+    """Returns PLANT with further lines, each of which is an LP."""
+    plant = copy.deepcopy(PLANT) | {"lp_count": lp_count}
+    for index in range(1, lp_count):
+        for entry in copy.deepcopy(PLANT["objects"]):
+            entry["name"] += str(index)
+            if "next" in entry:
+                entry["next"][0] += str(index)
+            plant["objects"].append(entry)
+        sensor = {"name": f"weld{index}.current", "object": f"weld{index}"}
+        plant["sensors"].append(sensor | {"kind": "analog"})
+    return plant
+
+
+def encode_burst(source, sensor, time_ns):
+    """Returns a request with the most readings that an LP admits for `time_ns`."""
+    template = b'{"sensor":"%s","time":%d,"sequence":%d,"value":1}'
+    readings = (template % (sensor.encode(), time_ns, x) for x in range(131_072))
+    return b'{"source":"%s","readings":[%s]}' % (source.encode(), b",".join(readings))
+
+
 @contextlib.contextmanager
-def start_checked_node(start_cluster):
+def start_checked_node(start_cluster, plant=PLANT):
     options = ("--forecast-horizon=0s", "--max-hold=5m")
     cluster = start_cluster(
-        f"--memory-budget={BUDGET_MIB}MiB", *options, plant=PLANT, node_count=1
+        f"--memory-budget={BUDGET_MIB}MiB", *options, plant=plant, node_count=1
     )
     process_id = cluster.nodes[0]["process_group"]
     initial_mib = read_peak_memory_mib(process_id)
@@ -109,6 +133,20 @@ def test_excess_readings_of_one_timestamp_are_invalid(start_cluster):
         assert "sensor count plus 131072" in result["refused"][0]["message"]
         cluster.send_until_decided("DELETE", "/v1/sources/gateway")
         cluster.wait_for_commit(watermark + SECOND)
+
+
+# Known issue: Bursts of many LPs at one timestamp can exceed `memory_budget`.
+@pytest.mark.xfail(reason="docs/known-issues.md", raises=AssertionError, strict=True)
+def test_bursts_of_many_lps_at_one_timestamp_stay_within_the_budget(start_cluster):
+    plant = create_partitioned_plant(lp_count=12)
+    with start_checked_node(start_cluster, plant) as cluster:
+        burst_time = time.time_ns() + SECOND
+        post_readings(cluster, "gateway", burst_time - 1)
+        for sensor in plant["sensors"]:
+            body = encode_burst("gateway", sensor["name"], burst_time)
+            cluster.send_until_decided("POST", "/v1/readings", body)
+        cluster.send_until_decided("DELETE", "/v1/sources/gateway")
+        cluster.wait_for_commit(burst_time)
 
 
 def test_large_backlogs_of_many_sources_stay_within_the_budget(start_cluster):
