@@ -42,7 +42,7 @@ The hold ends only if the watermark is then over 2 s from wall-clock. A request 
 | A deposed coordinator confirms a stale status | Status, replies about plant edits and final refusals wait for a quorum. | One round. Confirming the draft of a declaration too made `declare-lost` time out with a slow coordinator. Fences need no round, since their commands have one. |
 | A backup directory with one run | Every directory counts. Beyond 64, the two entries with the closest ends merge. | Nightly full backups can stop a catch-up that fills the disks. Evicting an entry would lose history silently. |
 | A cut-off node acknowledges a deleted source's watermark | A node trusts its list of holders for two failure timeouts after a directive, and `DELETE` waits for three. | 0.9 s by default. Waiting for the watermark timeout of 2.5 s would leave a `DELETE` during a failover almost no time. |
-| A clock jump shortens `lateness` | Nonzero `lateness` and heartbeats use no extrapolation. Grants need no change, because the coordinator bounds them. | Commit trails by the age of a clock sample, and heartbeats by 75 ms; not measured. |
+| A clock jump shortens `lateness` | Nonzero `lateness` and heartbeats use no extrapolation. Grants need no change, because the coordinator bounds them. | Commit trails by the age of a clock sample, and heartbeats by 75 ms. With `lateness` of 1 s, the median lag rose from 1.03 to 1.08 s, in one run each. |
 | A clock jump stops a cold start | Three agreeing wall-clocks win until two waves have carried a current time. | Asking the voters whether they are synchronized would need a new field. |
 | All clocks of a machine stopped | Only the coordinator decides that a watermark is too far ahead. | Old watermarks are still judged locally: a stopped clock cannot make one look old, and backlogs would pay a round. |
 | Holders are admitted one at a time after a restart | The first wave of an epoch names them. | Their names, once for each node and epoch |

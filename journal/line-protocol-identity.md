@@ -106,3 +106,5 @@ The first wording of the rules had these gaps, found by working through examples
 | Never restore a bit's 1 | `0 1`, retried as `0` and `1`, ends at 0. The next polled 1 counts again. | A resent 1 undoes a resent 0, and counts nothing. |
 | Compare with the source's newest heartbeat | Concurrent or anonymous writers would make each other's new values lose. A primary sees no request without readings. | The primary compares heartbeats for each sensor. The receiving node compares those of a named source, which affects only pure duplicates. |
 | Count occurrences on the primary | A run of over 8,192 values spans batches. | The receiving node counts, and sends those batches in order. |
+
+At first, only a run with stored readings was restored. So good, bad, good in one request left a gate released; the test had a retry, which hid that.

@@ -55,3 +55,6 @@ The third row ran last, at a load average of 11 to 19. The others alternated, at
 Not built: loading all claims into every node at its start, which would cost 80 listings although Telegraf writes to five nodes. A node that is
 no control node so still needs two rounds for a series that is new to it, but they no longer touch a disk. Pages by hash were rejected because 500 new
 claims would rewrite nearly all of them.
+
+The first version moved the single claims into pages at its start, when 7ffd00f may still open the disk. After each node had started alone, that release
+accepted a second series. The move now waits for the first write, which follows a peer's message.

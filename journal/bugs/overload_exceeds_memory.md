@@ -64,6 +64,8 @@ The tests are in `test_ingest_memory.py`.
 
 ## Still open
 
+- The limit for one timestamp applies to each LP. Twelve LPs that reach it at the same time grew a node by 340 MiB, with a budget of 128 MiB.
+  A limit for each node would make refusals depend on the placement, and would not survive a failover. `test_ingest_memory.py` has the expected failure.
 - Without a script: writers without a hold are admitted until the account is exhausted, and the account omits fragmentation. Behind a silent hold, a tester saw
   75 MiB of growth with a budget of 64 MiB. Counting an estimate of the heap [stopped ingest](heap_pressure_exhausts_account.md).
   Queries, repairs, backups and the log still hold a whole compressed segment or tail.
