@@ -47,6 +47,7 @@ describes the code of its time. The [docs](../docs) describe the present.
 - [When a hold ends](hold-expiry.md)
 - [One lease for each hold, and one rule for clock steps](hold-lease.md)
 - [Late readings: sources hold the commit point](late-data.md)
+- [The observed share of KPIs](observed-share.md)
 - [The late archive, and restating an interval](late-archive.md)
 - [Sending a state again after a late refusal](late-state.md)
 - [The feed's watermark allowance](watermark-allowance.md)

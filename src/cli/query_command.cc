@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/client_options.h"
+#include "cli/observed_share.h"
 
 namespace twinwarp {
 namespace {
@@ -55,6 +56,7 @@ void run_query(QueryOptions options) {
   const nlohmann::json answer =
       get_or_throw(client.request_json("GET", target));
   fmt::print("{}\n", answer.dump(options.prints_json ? -1 : 2));
+  if (options.report == "kpis") print_unobserved_warning(answer);
 }
 
 }  // namespace

@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/client_options.h"
+#include "cli/observed_share.h"
 #include "cli/time_option.h"
 #include "connectors/restatement.h"
 
@@ -26,6 +27,7 @@ void run_restate(const RestateOptions& options) {
   HttpClient client(options.client);
   nlohmann::json report =
       get_or_throw(restate_kpis(client, options.interval, options.object_name));
+  print_unobserved_warning(report);
   if (options.prints_json) return fmt::print("{}\n", report.dump());
   fmt::print("speculative: from {} to {}, with {} late readings\n",
              report.value("from", ""), report.value("to", ""),

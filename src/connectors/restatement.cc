@@ -7,7 +7,6 @@
 #include <nlohmann/json.hpp>
 #include <set>
 
-#include "ingest/gate_sources.h"
 #include "query/kpi_accumulator.h"
 
 namespace twinwarp {
@@ -26,12 +25,13 @@ class RestatedReadings {
   absl::Status find_closed_outages(const plant::PlantDefinition& plant,
                                    Time from, Time to) {
     return merge_exports(
-        plant, from, to, [this](const Reading& reading, bool is_late) {
+        plant, from, to, [&](const Reading& reading, bool is_late) {
           if (!is_late && is_outage_reading(reading)) {
             open_outages_.emplace(reading.sensor, reading.time);
-          } else if (const auto outage = open_outages_.extract(reading.sensor);
-                     outage && is_late) {
-            closed_outages_.emplace(reading.sensor, outage.mapped());
+          } else if (is_late) {
+            close_outage(plant, reading.sensor);
+          } else {
+            open_outages_.erase(reading.sensor);
           }
           return absl::OkStatus();
         });
@@ -61,6 +61,20 @@ class RestatedReadings {
 
  private:
   using Visitor = absl::FunctionRef<absl::Status(const Reading&, bool is_late)>;
+
+  // As in the model, a gate also ends the outages of its object's `fault` and
+  // `running` sensors, which may report only changes.
+  void close_outage(const plant::PlantDefinition& plant, SensorIndex index) {
+    const auto outage = open_outages_.extract(index);
+    if (!outage) return;
+    closed_outages_.emplace(index, outage.mapped());
+    if (index >= plant.sensors.size() || !is_gate(plant.sensors[index].kind))
+      return;
+    for (const SensorIndex other :
+         plant.objects[plant.sensors[index].object].sensors) {
+      if (reports_faults(plant.sensors[other].kind)) close_outage(plant, other);
+    }
+  }
 
   bool is_substitute(const Reading& reading) const {
     if (is_outage_reading(reading))
@@ -128,16 +142,6 @@ absl::StatusOr<nlohmann::json> fetch_committed_kpis(
                          fmt::join(parameters, "&")));
 }
 
-plant::KpiTotals count_replayed_kpis(const Replay& replay,
-                                     std::optional<ObjectIndex> object) {
-  const PlantVersion& plant = replay.get_plant();
-  if (!object) return plant.count_kpis(replay.get_snapshot());
-  plant::KpiTotals totals;
-  if (*object < plant.get_definition().objects.size())
-    totals.plant = plant.count_object_kpis(replay.get_snapshot(), *object);
-  return totals;
-}
-
 }  // namespace
 
 absl::StatusOr<nlohmann::json> restate_kpis(
@@ -178,8 +182,9 @@ absl::StatusOr<nlohmann::json> restate_kpis(
             : replay.run_until(sample->time,
                                std::bind_front(&RestatedReadings::read_interval,
                                                &readings)));
-    accumulator.add_sample(replay.get_plant(),
-                           count_replayed_kpis(replay, object));
+    accumulator.add_sample(
+        replay.get_plant(),
+        take_kpi_sample(replay.get_plant(), replay.get_snapshot(), object));
   }
   nlohmann::json report = accumulator.take_report();
   report.update(

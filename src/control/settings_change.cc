@@ -84,6 +84,11 @@ Duration get_min_downtime(const pb::Settings& settings) {
 }
 
 pb::Settings add_downtime(pb::Settings settings, Time commit_time, Time now) {
+  for (pb::Downtime& gap : *settings.mutable_restore_gaps()) {
+    if (gap.end_time() != kMaxTime) continue;
+    gap.set_end_time(std::max<Time>(now, gap.begin_time()));
+    count_automatic_change(settings);
+  }
   auto& downtimes = *settings.mutable_downtimes();
   const Time last_end_time =
       downtimes.empty() ? kMinTime : downtimes.rbegin()->end_time();

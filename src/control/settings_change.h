@@ -30,6 +30,7 @@ Duration get_min_downtime(const pb::Settings& settings);
 
 // Returns the settings of an epoch that starts at `commit_time` and at the
 // wall-clock time `now`. If that is much later, they record it as downtime.
+// The gap of a restore ends at `now`.
 pb::Settings add_downtime(pb::Settings settings, Time commit_time, Time now);
 
 // Includes a change that is not in effect yet.

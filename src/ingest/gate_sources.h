@@ -14,16 +14,8 @@
 
 namespace twinwarp {
 
-// The sequence of the bad-quality readings that record a source's lost hold.
-inline constexpr std::uint32_t kLostHoldSequence = 0xffffffff;
-
-inline bool is_outage_reading(const Reading& reading) {
-  return reading.sequence == kLostHoldSequence &&
-         reading.value == Value::from_bad_quality();
-}
-
-// Remembers which source feeds each sensor whose silence means no production,
-// so that the silence of the source itself can be logged as bad quality.
+// Remembers which source feeds each sensor with Model::is_outage_logged, such
+// as a gate, so that the silence of the source can be logged as bad quality.
 // Each replica stores this, before the reading that changes it.
 class GateSources {
  public:
@@ -40,8 +32,8 @@ class GateSources {
   void tick();
 
   // Returns a bad-quality reading, after `closed_time` and after its last
-  // reading, for each gate of `lost_sources` that has this node as its primary
-  // and does not have bad quality already.
+  // reading, for each sensor of `lost_sources` that has this node as its
+  // primary and does not have bad quality already.
   ReadingSet create_outage_readings(const std::set<std::string>& lost_sources,
                                     Time closed_time,
                                     const ReplicaStore& replicas) const;

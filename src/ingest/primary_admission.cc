@@ -218,7 +218,7 @@ void PrimaryAdmission::decide_readings(
     deferred_time = std::min(deferred_time, request.readings[position].time);
   }
   for (const Reading& reading : admitted) {
-    if (context_.model.model->is_silence_significant(reading.sensor)) {
+    if (context_.model.model->is_outage_logged(reading.sensor)) {
       gate_sources_.record_reading(request.source, reading);
     }
   }

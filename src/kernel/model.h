@@ -62,10 +62,14 @@ class Model {
   // False for a sensor that only other revisions of this model have.
   virtual bool has_sensor(SensorIndex /*sensor*/) const { return true; }
 
-  // Whether the silence of `sensor` is evidence. The outage of its source is
-  // then logged as a reading with bad quality.
+  // Whether the silence of `sensor` is evidence.
   virtual bool is_silence_significant(SensorIndex /*sensor*/) const {
     return false;
+  }
+
+  // Whether the outage of its source is logged as a reading with bad quality.
+  virtual bool is_outage_logged(SensorIndex sensor) const {
+    return is_silence_significant(sensor);
   }
 
   // Whether a value of `sensor` holds until its next reading, so that repeating

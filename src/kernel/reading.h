@@ -114,6 +114,14 @@ struct Reading {
 // time if it is higher.
 inline constexpr std::uint32_t kFirstResendSequence = 0xff000000;
 
+// The sequence of the bad-quality readings that record a source's lost hold.
+inline constexpr std::uint32_t kLostHoldSequence = 0xffffffff;
+
+inline bool is_outage_reading(const Reading& reading) {
+  return reading.sequence == kLostHoldSequence &&
+         reading.value == Value::from_bad_quality();
+}
+
 struct ReadingOrder {
   bool operator()(const Reading& left, const Reading& right) const {
     return left.get_identity() < right.get_identity();

@@ -53,6 +53,22 @@ absl::StatusOr<BackupInterval> select_interval(const BackupArchive& archive,
                   format_time(time), fmt::join(descriptions, " and ")));
 }
 
+// Keeps the gaps of earlier restores in `interval`, and begins one at its end.
+void add_restore_gaps(const pb::Settings& saved, BackupInterval interval,
+                      pb::Settings& settings) {
+  Time begin_time = interval.last_time;
+  for (const pb::Downtime& gap : saved.restore_gaps()) {
+    if (gap.end_time() >= interval.last_time) {
+      begin_time = std::min<Time>(begin_time, gap.begin_time());
+    } else if (gap.end_time() > interval.first_time) {
+      *settings.add_restore_gaps() = gap;
+    }
+  }
+  pb::Downtime& gap = *settings.add_restore_gaps();
+  gap.set_begin_time(begin_time);
+  gap.set_end_time(kMaxTime);
+}
+
 pb::Settings choose_restored_settings(const BackupArchive& archive,
                                       BackupInterval interval,
                                       const RestoreOptions& options,
@@ -67,6 +83,7 @@ pb::Settings choose_restored_settings(const BackupArchive& archive,
     if (downtime.begin_time() >= interval.last_time) break;
     *settings.add_downtimes() = downtime;
   }
+  add_restore_gaps(saved, interval, settings);
   if (interval.first_time > archive.genesis.start_time()) {
     settings.set_retention_floor(interval.first_time);
   }
@@ -158,8 +175,8 @@ pb::ControlState create_control_state(const ClusterConfig& config,
   return state;
 }
 
-// The backup lacks the readings after `time`, so the silence of a gate there is
-// an outage, as after a lost hold, and not a production stop.
+// The backup lacks the readings after `time`, so the silence of a sensor there
+// is an outage, as after a lost hold, and not a production stop.
 pb::Readings create_gap_readings(const Model& model, const Segment& tail,
                                  Time time) {
   std::map<SensorIndex, Value::Type> last_types;
@@ -169,7 +186,7 @@ pb::Readings create_gap_readings(const Model& model, const Segment& tail,
   pb::Readings readings;
   for (const auto& [sensor, type] : last_types) {
     if (type != Value::Type::kBadQuality && model.has_sensor(sensor) &&
-        model.is_silence_significant(sensor)) {
+        model.is_outage_logged(sensor)) {
       append_reading(
           {time + 1, sensor, kLostHoldSequence, Value::from_bad_quality()},
           readings);

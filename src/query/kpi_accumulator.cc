@@ -12,6 +12,28 @@ using nlohmann::json;
 // object that existed in only a part of it.
 constexpr ModelVersion kFirstCoverageModelVersion = 4;
 
+// The answers of earlier model versions have no observed_share. In a longer
+// interval, their time counts as unobserved.
+constexpr ModelVersion kFirstObservedShareModelVersion = 5;
+
+void add_observed_shares(const plant::PlantDefinition& definition,
+                         const KpiSample& from, const KpiSample& to,
+                         json& report) {
+  const auto add_share = [&](std::optional<plant::AreaIndex> area, json& kpis) {
+    const std::optional<double> share = plant::derive_observed_share(
+        from.observed_times, to.observed_times, area);
+    kpis["observed_share"] = share ? json(*share) : json();
+  };
+  if (report.contains("object")) return add_share({}, report["object"]);
+  add_share({}, report["plant"]);
+  json& areas = report["areas"];
+  for (std::size_t area = 0; area < definition.areas.size(); ++area) {
+    if (const auto kpis = areas.find(definition.areas[area]);
+        kpis != areas.end())
+      add_share(area, *kpis);
+  }
+}
+
 }  // namespace
 
 KpiAccumulator::KpiAccumulator(const pb::Genesis& genesis,
@@ -39,7 +61,7 @@ KpiAccumulator::KpiAccumulator(const pb::Genesis& genesis,
 }
 
 void KpiAccumulator::add_sample(const PlantVersion& plant,
-                                const plant::KpiTotals& totals) {
+                                const KpiSample& counters) {
   const Sample& sample = samples_.at(sample_count_++);
   const bool is_first = sample_count_ == 1;
   if (!is_first)
@@ -48,23 +70,23 @@ void KpiAccumulator::add_sample(const PlantVersion& plant,
   if (sample.kind != SampleKind::kBoundary) {
     for (SampleSums* sums : {&interval_sums_, &step_sums_}) {
       (sample.kind == SampleKind::kBeforeSwitch ? sums->to : sums->from)
-          .merge(totals);
+          .merge(counters);
     }
     return;
   }
   if (is_first) {
-    interval_sums_.from = totals;
+    interval_sums_.from = counters;
   } else if (has_steps_) {
-    step_sums_.to.merge(totals);
+    step_sums_.to.merge(counters);
     steps_.push_back(describe_interval(plant, std::move(step_sums_),
                                        step_start_time_, sample));
   }
   if (sample_count_ == samples_.size()) {
-    interval_sums_.to.merge(totals);
+    interval_sums_.to.merge(counters);
     body_ = describe_interval(plant, std::move(interval_sums_),
                               samples_.front().time, sample);
   }
-  step_sums_ = {.from = totals};
+  step_sums_ = {.from = counters};
   step_start_time_ = sample.time;
 }
 
@@ -93,14 +115,14 @@ void KpiAccumulator::add_durations(const plant::PlantDefinition& definition,
 json KpiAccumulator::describe_interval(const PlantVersion& plant,
                                        SampleSums sums, Time start_time,
                                        const Sample& end) const {
-  sums.from.time = start_time;
-  sums.to.time = end.time;
+  sums.from.totals.time = start_time;
+  sums.to.totals.time = end.time;
   json report;
   if (object_) {
     report["object"] = plant.describe_object_kpis(
-        sums.from.plant, sums.to.plant, end.time - start_time);
+        sums.from.totals.plant, sums.to.totals.plant, end.time - start_time);
   } else {
-    report = plant.describe_kpis(sums.from, sums.to);
+    report = plant.describe_kpis(sums.from.totals, sums.to.totals);
   }
   report["from"] = format_time(start_time);
   report["to"] = format_time(end.time);
@@ -115,8 +137,8 @@ json KpiAccumulator::describe_interval(const PlantVersion& plant,
     kpis = std::move(restricted);
   };
   if (object_)
-    restrict_kpis(sums.from.plant, sums.to.plant, sums.object_duration,
-                  report["object"]);
+    restrict_kpis(sums.from.totals.plant, sums.to.totals.plant,
+                  sums.object_duration, report["object"]);
   const plant::PlantDefinition& definition = plant.get_definition();
   // Includes the areas that have no objects at the end of `interval`.
   std::optional<plant::KpiReport> full_report;
@@ -124,11 +146,14 @@ json KpiAccumulator::describe_interval(const PlantVersion& plant,
     json& kpis = report["areas"][definition.areas.at(area)];
     if (kpis.is_null()) {
       if (!full_report)
-        full_report = plant.derive_kpi_report(sums.from, sums.to);
+        full_report = plant.derive_kpi_report(sums.from.totals, sums.to.totals);
       kpis = plant::convert_to_json(definition, full_report->areas[area]);
     }
-    restrict_kpis(sums.from.areas[area], sums.to.areas[area], duration, kpis);
+    restrict_kpis(sums.from.totals.areas[area], sums.to.totals.areas[area],
+                  duration, kpis);
   }
+  if (end.model_version >= kFirstObservedShareModelVersion)
+    add_observed_shares(definition, sums.from, sums.to, report);
   return report;
 }
 

@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "cluster/version_history.h"
-#include "model/plant_version.h"
+#include "query/kpi_sample.h"
 
 namespace twinwarp {
 
@@ -36,8 +36,7 @@ class KpiAccumulator {
   const Sample* find_next_sample() const {
     return sample_count_ < samples_.size() ? &samples_[sample_count_] : nullptr;
   }
-  // The counters of an `object` are in totals.plant.
-  void add_sample(const PlantVersion& plant, const plant::KpiTotals& totals);
+  void add_sample(const PlantVersion& plant, const KpiSample& counters);
   // Returns the form of GET /v1/kpis, without "consistency".
   nlohmann::json take_report();
 
@@ -46,8 +45,8 @@ class KpiAccumulator {
   // increments within each version. `from` and `to` hold the sums of the
   // samples that begin and end these parts.
   struct SampleSums {
-    plant::KpiTotals from;
-    plant::KpiTotals to;
+    KpiSample from;
+    KpiSample to;
     // For how long each area, and the selected object, existed.
     std::map<plant::AreaIndex, Duration> area_durations;
     Duration object_duration = 0;

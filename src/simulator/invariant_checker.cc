@@ -30,13 +30,13 @@ bool is_outcome_consistent(Admission admission, const Value& value,
   return admission != Admission::kTooLate || applied == nullptr;
 }
 
-bool is_gate(const TestModel& model, SensorIndex sensor) {
-  const auto has_gate = [sensor](const PartitionedModel& revision) {
+bool is_outage_logged(const TestModel& model, SensorIndex sensor) {
+  const auto logs_outage = [sensor](const PartitionedModel& revision) {
     return revision.model->has_sensor(sensor) &&
-           revision.model->is_silence_significant(sensor);
+           revision.model->is_outage_logged(sensor);
   };
-  return has_gate(model.partitioned) ||
-         std::ranges::any_of(model.revisions, has_gate);
+  return logs_outage(model.partitioned) ||
+         std::ranges::any_of(model.revisions, logs_outage);
 }
 
 }  // namespace
@@ -254,7 +254,7 @@ void InvariantChecker::verify_history(std::vector<Reading> readings,
     // The record of a lost hold.
     if (reading.sequence == kLostHoldSequence &&
         reading.value == Value::from_bad_quality() &&
-        is_gate(model_, reading.sensor)) {
+        is_outage_logged(model_, reading.sensor)) {
       continue;
     }
     const auto record = readings_.find(reading.get_identity());

@@ -34,6 +34,9 @@ class MeteredModel : public Model {
   bool is_silence_significant(SensorIndex sensor) const override {
     return model_->is_silence_significant(sensor);
   }
+  bool is_outage_logged(SensorIndex sensor) const override {
+    return model_->is_outage_logged(sensor);
+  }
   bool is_counter_sensor(SensorIndex sensor) const override {
     return model_->is_counter_sensor(sensor);
   }

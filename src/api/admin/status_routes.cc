@@ -154,10 +154,24 @@ json describe_twin(const ApiContext& context, const pb::ClusterStatus& status) {
                     added["object"].dump(), format_time(entry.since()),
                     added["kind"].get<std::string>()));
   }
+  const Time history_start = get_history_start(context);
+  json restore_gaps = json::array();
+  for (const pb::Downtime& gap : genesis.settings().restore_gaps()) {
+    if (gap.end_time() <= history_start) continue;
+    const std::string from = format_time(gap.begin_time());
+    const std::string to =
+        format_time(gap.end_time() == kMaxTime ? status.now() : gap.end_time());
+    restore_gaps.push_back({{"from", from}, {"to", to}});
+    warnings.push_back(fmt::format(
+        "history lacks the readings from {} to {}, because the cluster was "
+        "restored from a backup; the states of that interval are modeled",
+        from, to));
+  }
   return {{"node", context.service.get_node_index()},
           {"cluster_id", format_digest(genesis.cluster_id())},
           {"start_time", format_time(genesis.start_time())},
-          {"history_start", format_time(get_history_start(context))},
+          {"history_start", format_time(history_start)},
+          {"restore_gaps", std::move(restore_gaps)},
           {"seed", genesis.seed()},
           {"model_version", get_newest_model_version(genesis)},
           {"revision", plant->find_revision(status.commit_point())},

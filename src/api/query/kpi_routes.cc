@@ -42,27 +42,15 @@ class KpiReader : public std::enable_shared_from_this<KpiReader> {
   }
 
  private:
-  absl::StatusOr<plant::KpiTotals> decode_sample(
-      const PlantAnswer& answer) const {
-    plant::KpiTotals sample;
-    for (const std::string& result : answer.results) {
-      if (object_) {
-        sample.plant = decode_record<plant::KpiCounters>(result);
-        continue;
-      }
-      TWINWARP_ASSIGN_OR_RETURN(const auto lp,
-                                plant::decode_kpi_totals(result));
-      sample.merge(lp);
-    }
-    return sample;
-  }
-
   void add_sample(PlantAnswer answer) {
     context_.query_worker.run_task(
         [self = shared_from_this(), answer = std::move(answer)] {
-          TWINWARP_ASSIGN_OR_RETURN(const plant::KpiTotals totals,
-                                    self->decode_sample(answer));
-          self->accumulator_.add_sample(*answer.plant, totals);
+          KpiSample sample;
+          for (const std::string& result : answer.results) {
+            TWINWARP_ASSIGN_OR_RETURN(const auto lp, decode_kpi_sample(result));
+            sample.merge(lp);
+          }
+          self->accumulator_.add_sample(*answer.plant, sample);
           return absl::OkStatus();
         },
         [self = shared_from_this()](const absl::Status& status) {
@@ -118,16 +106,15 @@ void add_kpi_routes(ApiContext& context) {
       context, "kpis",
       [](const PlantVersion& plant, const Snapshot& snapshot,
          std::string_view /*argument*/) {
-        return plant::encode_kpi_totals(plant.count_kpis(snapshot));
+        return encode_kpi_sample(
+            take_kpi_sample(plant, snapshot, std::nullopt));
       });
   register_snapshot_function(
       context, "object_kpis",
       [](const PlantVersion& plant, const Snapshot& snapshot,
          std::string_view argument) {
         const auto object = decode_record<ObjectIndex>(argument);
-        return encode_record(object < plant.get_definition().objects.size()
-                                 ? plant.count_object_kpis(snapshot, object)
-                                 : plant::KpiCounters());
+        return encode_kpi_sample(take_kpi_sample(plant, snapshot, object));
       });
   context.router.add_route(
       {.method = "GET",

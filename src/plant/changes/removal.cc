@@ -4,6 +4,7 @@
 #include "plant/flow/exit_reservation.h"
 #include "plant/flow/ideal_time.h"
 #include "plant/flow/jobs.h"
+#include "plant/kpi/observed_time.h"
 #include "plant/resources/availability.h"
 #include "plant/tracking/tracking_hooks.h"
 
@@ -60,6 +61,7 @@ void clear_removed_sensors(Step& step) {
   if (!has_kind(SensorKind::kVerdict)) step.erase_all_records<VerdictRecord>();
   erase_removed_fault_signals(step);
   erase_removed_gates(step);
+  update_observed_time(step);
   update_conditions(step);
 }
 

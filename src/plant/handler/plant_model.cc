@@ -15,6 +15,7 @@
 #include "plant/flow/transfer_time.h"
 #include "plant/flow/transit_time.h"
 #include "plant/kpi/disagreement.h"
+#include "plant/kpi/observed_time.h"
 #include "plant/orders/orders.h"
 #include "plant/resources/availability.h"
 #include "plant/resources/loans.h"
@@ -352,6 +353,11 @@ bool PlantModel::is_state_sensor(SensorIndex sensor) const {
 bool PlantModel::is_counter_sensor(SensorIndex sensor) const {
   return sensor < definition_->sensors.size() &&
          definition_->sensors[sensor].kind == SensorKind::kCounter;
+}
+
+bool PlantModel::is_outage_logged(SensorIndex sensor) const {
+  return sensor < definition_->sensors.size() &&
+         is_kpi_sensor(definition_->sensors[sensor].kind);
 }
 
 bool PlantModel::is_silence_significant(SensorIndex sensor) const {

@@ -41,6 +41,7 @@ class PlantModel : public Model {
   bool has_sensor(SensorIndex sensor) const override;
   bool is_counter_sensor(SensorIndex sensor) const override;
   bool is_state_sensor(SensorIndex sensor) const override;
+  bool is_outage_logged(SensorIndex sensor) const override;
   bool is_silence_significant(SensorIndex sensor) const override;
   std::optional<Disagreement> find_disagreement(
       std::string_view state) const override;

@@ -28,7 +28,9 @@ struct FaultSignalRecord {
   static constexpr RecordKind kKind = RecordKind::kFaultSignal;
 
   // Whether its last reading had good quality.
-  std::uint64_t is_good = 0;
+  std::uint32_t is_good = 0;
+  // Whether that reading records the outage of its source.
+  std::uint32_t is_outage = 0;
 };
 
 // Whether a sensor would report a failure now.

@@ -119,6 +119,7 @@ enum class RecordKind : std::uint16_t {
   kTransitTime = 181,
   kSelectedOutput = 182,
   kDeferredRevocation = 183,
+  kObservedTime = 190,
 };
 
 }  // namespace twinwarp::plant

@@ -5,6 +5,7 @@
 #include "plant/definition/sensor_values.h"
 #include "plant/estimation/observations.h"
 #include "plant/flow/jobs.h"
+#include "plant/kpi/observed_time.h"
 #include "plant/resources/availability.h"
 #include "plant/resources/failure_times.h"
 #include "plant/resources/loans.h"
@@ -79,6 +80,23 @@ void apply_verdict(Step& step, const SensorDefinition& sensor,
   if (count < kMaxPendingVerdictCount) ++count;
 }
 
+// A `fault` or `running` sensor that reports only changes sends nothing when
+// its source returns. If the gate of `reading` returns, such a sensor is again
+// one that has yet to report.
+void end_fault_signal_outages(Step& step, const Reading& reading) {
+  const auto* const gate = step.get_view().search_records<GateRecord>(
+      [&](auto, const GateRecord& record) {
+        return record.sensor == reading.sensor;
+      });
+  if (gate == nullptr || gate->status != GateStatus::kBadQuality ||
+      reading.value.get_type() == Value::Type::kBadQuality)
+    return;
+  step.erase_records<FaultSignalRecord>(
+      [](SensorIndex, const FaultSignalRecord& signal) {
+        return signal.is_outage != 0;
+      });
+}
+
 }  // namespace
 
 bool has_effect(const PlantModel& model, const Reading& reading,
@@ -101,7 +119,9 @@ bool has_effect(const PlantModel& model, const Reading& reading,
   if (reports_faults(sensor.kind) && model.get_mode() == Mode::kLive) {
     const auto* const signal =
         state.find_record<FaultSignalRecord>(reading.sensor);
-    if (signal == nullptr || (signal->is_good != 0) != is_good) return true;
+    if (signal == nullptr || (signal->is_good != 0) != is_good ||
+        signal->is_outage != 0)
+      return true;
   }
   if (!is_good) {
     return (sensor.kind == SensorKind::kVerdict &&
@@ -129,10 +149,12 @@ bool apply_reading(Step& step, const Reading& reading) {
       }
       if (reports_faults(sensor.kind) && step.is_live())
         observe_fault(step, reading);
+      update_observed_time(step);
       break;
     case SensorKind::kCycleComplete:
     case SensorKind::kCounter:
     case SensorKind::kBodyId:
+      end_fault_signal_outages(step, reading);
       apply_gate_reading(step, sensor, reading);
       if (step.get_object().type != ObjectType::kInspection) break;
       // A verdict with the same timestamp is for the job that ends.
@@ -145,6 +167,7 @@ bool apply_reading(Step& step, const Reading& reading) {
       break;
     case SensorKind::kVerdict:
       apply_verdict(step, sensor, reading);
+      update_observed_time(step);
       break;
     case SensorKind::kAgvPosition:
       forward_position(step, sensor.vehicle, value.get_number());

@@ -7,6 +7,7 @@
 #include "plant/definition/sensor_values.h"
 #include "plant/estimation/observations.h"
 #include "plant/flow/jobs.h"
+#include "plant/kpi/observed_time.h"
 #include "plant/resources/availability.h"
 #include "plant/tracking/directory.h"
 #include "plant/tracking/discrepancies.h"
@@ -46,6 +47,7 @@ bool is_awaiting_reading(Step& step) {
 
 // Makes the model act on a gate that has closed, or no longer is.
 void apply_gate_status(Step& step, GateKind kind) {
+  update_observed_time(step);
   notify_gate_dependents(step);
   const bool is_closed = find_closed_gate(step.get_view(), kind);
   if (kind == kReaderGate) {

@@ -2,6 +2,7 @@
 
 import pytest
 
+from end_to_end.plant import test_observed_share
 from end_to_end.tracking.test_estimates import commit_counts
 from support.api_contract import ApiClient
 from support.dashboard_support import SEARCH_FIELD, commit_readings, select_card
@@ -45,6 +46,14 @@ def test_frozen_counter_is_named_and_its_count_is_marked_estimated(
     browser.enter_text(SEARCH_FIELD, "weld\n")
     text = browser.wait_for_text("[data-sensor='weld.count']", "estimated")
     assert "contradicted" in text
+
+
+def test_kpis_of_an_unobserved_interval_are_marked(start_cluster, browser):
+    url = start_cluster(plant=test_observed_share.PLANT, node_count=1).url
+    browser.open_page(url)
+    browser.wait_for_text(select_card("Whole plant"), "0.0% observed")
+    browser.open_page(url + "/#plant/area/yard")
+    browser.wait_for_text(select_card("yard"), "modeled No sensor reports")
 
 
 def test_unlocated_body_in_stored_history_is_flagged(browser, tmp_path):

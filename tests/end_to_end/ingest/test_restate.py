@@ -19,6 +19,7 @@ PLANT = {
     "sensors": [
         {"name": "weld.fault", "object": "weld", "kind": "fault"},
         {"name": "weld.counter", "object": "weld", "kind": "counter"},
+        {"name": "weld.jam", "object": "weld", "kind": "fault"},
     ],
 }
 
@@ -44,13 +45,15 @@ def outage(start_module_cluster):
     def start_gateway():
         readings = create_samples(time.time_ns() + SECOND)
         watermark = readings[9]["time"]
-        response = api.post_readings(readings[:10], source="plc", watermark=watermark)
+        # This sensor reports only changes, so none of its readings is late.
+        readings.insert(0, create_reading("weld.jam", readings[0]["time"], False))
+        response = api.post_readings(readings[:11], source="plc", watermark=watermark)
         return response.status == 200 and readings
 
     readings = wait_until(start_gateway)
     api.cluster.wait_for_commit(readings[-1]["time"])
     # The first part ends during the fault, which is then resent.
-    for part in (readings[10:50], readings[50:]):
+    for part in (readings[11:51], readings[51:]):
         fields = {"source": "plc", "resend_late": True}
         wait_until(
             lambda: all(
@@ -94,6 +97,8 @@ def test_restated_kpis_stand_beside_the_committed_ones(outage):
     committed = api.get_json("/v1/kpis", from_=begin, to=end, object="weld")
     assert report["committed"] == committed
     assert committed["object"]["down_share"] == 0
+    assert committed["object"]["observed_share"] == pytest.approx(0.08, abs=0.001)
+    assert report["object"]["observed_share"] == 1
     table = run_twinwarp("restate", "--url", api.cluster.url, "--object=weld").stdout
     assert "down_share" in table
 

@@ -125,6 +125,18 @@ def test_uncommitted_readings_are_applied_once(upgraded):
     check_continuation(cluster, record)
 
 
+@pytest.mark.parametrize("archive", [4], indirect=True)
+def test_observed_time_begins_at_the_switch(upgraded):
+    cluster, record = upgraded
+    switch_time = record["commit_point"]
+    length = SECOND // 1000
+    after, across = (
+        cluster.get_json(f"/v1/kpis?from={begin}&to={switch_time + length}")["plant"]
+        for begin in (switch_time, switch_time - length)
+    )
+    assert after["observed_share"] == 2 * across["observed_share"] > 0
+
+
 @only_version_1
 def test_migration_removes_only_parts_beyond_a_capacity(upgraded):
     cluster, record = upgraded

@@ -3,6 +3,7 @@ import { StatusLabel, Table, Tiles } from "../common/components";
 import {
   formatDuration,
   formatKpi,
+  formatPercent,
   formatTimeRange,
   KPIS,
   MISSING_VALUE,
@@ -15,6 +16,24 @@ import { type TimeSelection, useInterval } from "./time_selection";
 
 const POLL_INTERVAL_MS = 10_000;
 
+/** `share` is undefined for the history of an earlier model version. */
+function UnobservedNote({ share }: { share?: number | null }): VNode | null {
+  if (share === undefined || share === 1) return null;
+  return share === null ? (
+    <p>
+      <b class="badge warning">modeled</b> No sensor reports jobs, stops or
+      verdicts here, so the figures are not measured.
+    </p>
+  ) : (
+    <p>
+      <b class="badge warning">
+        {formatPercent(Math.floor(1000 * share) / 1000)} observed
+      </b>{" "}
+      The figures for the remaining time are modeled, not measured.
+    </p>
+  );
+}
+
 function KpiDetails({ kpis }: { kpis: Kpis }): VNode {
   return (
     <>
@@ -25,6 +44,7 @@ function KpiDetails({ kpis }: { kpis: Kpis }): VNode {
           area existed under this name.
         </p>
       )}
+      <UnobservedNote share={kpis.observed_share} />
       <Tiles
         values={Object.keys(KPIS)
           .filter((name) => !name.endsWith("_share"))
