@@ -32,10 +32,13 @@ void append_pages(std::span<Reading> readings, LateRange range,
   if (readings.size() <= kMaxLatePageReadingCount || range.level == 0)
     return pages.push_back(encode_late_block(readings, range));
   const LateRange lower = {range.begin, range.level - 1};
-  const std::span<Reading> upper_readings =
-      std::ranges::stable_partition(readings, [&](const Reading& reading) {
-        return compute_position(reading) < lower.get_end();
-      });
+  const std::span upper_readings(
+      std::stable_partition(readings.begin(), readings.end(),
+                            [&](const Reading& reading) {
+                              return compute_position(reading) <
+                                     lower.get_end();
+                            }),
+      readings.end());
   append_pages(readings.first(readings.size() - upper_readings.size()), lower,
                pages);
   append_pages(upper_readings, {lower.get_end(), lower.level}, pages);
@@ -106,7 +109,7 @@ bool is_archived_before(const Reading& left, const Reading& right) {
 
 void sort_distinct_readings(std::vector<Reading>& readings) {
   std::ranges::stable_sort(readings, is_archived_before);
-  readings.erase(std::ranges::unique(readings).begin(), readings.end());
+  readings.erase(std::unique(readings.begin(), readings.end()), readings.end());
 }
 
 std::vector<pb::LateBlock> encode_late_pages(std::vector<Reading> readings,
