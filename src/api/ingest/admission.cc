@@ -34,8 +34,11 @@ constexpr std::size_t kBytesPerPendingReading = 512;
 constexpr std::size_t kMaxInlineRefusalCount = 128;
 
 // A change or an order that is refused has not happened.
-bool is_archivable(const Reading& reading, Admission admission) {
-  return admission == Admission::kTooLate &&
+// No interval contains a time through `start_time`, and the archive has no
+// position for a negative one.
+bool is_archivable(const Reading& reading, Admission admission,
+                   Time start_time) {
+  return admission == Admission::kTooLate && reading.time > start_time &&
          !plant::is_parameter_sensor(reading.sensor);
 }
 
@@ -424,7 +427,7 @@ void ReadingAdmission::finish_submission(
   std::vector<Reading> late_readings;
   for (std::size_t position = 0; position < readings.size(); ++position) {
     if (is_archivable(readings[position],
-                      submission->result.admissions[position]))
+                      submission->result.admissions[position], start_time_))
       late_readings.push_back(readings[position]);
   }
   const std::size_t late_count = late_readings.size();
@@ -470,7 +473,7 @@ IngestOutcome ReadingAdmission::create_outcome(Submission& submission) const {
     if (is_refusal(admissions[position])) {
       outcome.refusals.push_back(describe_refusal(submission, position));
       if (is_archivable(submission.request.readings[position],
-                        admissions[position])) {
+                        admissions[position], start_time_)) {
         outcome.refusals.back().is_archived =
             late_count++ < submission.archived_count;
       }

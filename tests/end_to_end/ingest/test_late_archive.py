@@ -79,6 +79,17 @@ def test_only_late_readings_of_sensors_are_archived(api):
     assert [json.loads(line)["value"] for line in lines] == [0, None, 4]
 
 
+def test_readings_before_the_start_time_are_not_archived(api):
+    (late,) = create_late_readings(api, 1)
+    start_time = parse_time(api.get_json("/v1/status")["start_time"])
+    readings = [late | {"time": time} for time in (-3600 * SECOND, -1, 0, start_time)]
+    refusals = api.post_readings(readings).json["refused"]
+    assert [(x["code"], "archived" in x) for x in refusals] == 4 * [("too_late", False)]
+
+    archive_readings(api, [late])
+    assert export_archive(api.cluster) == [late]
+
+
 def test_archive_survives_the_loss_of_every_disk_in_turn(api):
     cluster = api.cluster
     readings = create_late_readings(api, 40_000)
