@@ -14,6 +14,12 @@ or whether a silent publisher is buffering.
 Each regular run that ends doubles the length that the next one needs. A value that changes in 90% of
 its scans then holds at most 5 times in 300 pauses (`ValueWithADeadbandStopsHolding`).
 
+That bound holds for one publisher. With 200 topics that had deadbands, or bursts of 8 s in 30 s, one of them was always holding: the lag
+stayed at 9 to 10 s for the rest of a run of 70 s, against 1.0 s without the wait. So the publishers also learn from each other. When one resumes
+without a backlog, every run must be twice as long as its last one. In a simulation of 400 such topics for 30 minutes, the waits then end within
+the first minute (`ManyIntermittentPublishersStopHoldingTogether`). A publisher that stops for good teaches nothing, since its silence may be a fault.
+The cost: a gateway that pauses without a buffer in its first 10 minutes leaves the others without a wait for as long again.
+
 The limit is in the publisher's timestamps: its newest one plus the interval, less half of `--max-disorder`.
 So it follows a backlog that takes many messages. A publisher may also send current readings first, so a
 hold outlasts the message that skips the gap by `--max-disorder`, and each message in the gap renews that.

@@ -21,8 +21,8 @@ from local_cluster import BINARY, LocalCluster, wait_until
 # The bridge holds the commit point through every outage of these tests.
 CLUSTER_OPTIONS = ("--lateness", "0s", "--max-hold", "2m")
 TOPICS = ("plant/#", "spBv1.0/#")
-# The publishers of the tests stop without a will.
-TIMING_OPTIONS = ("--max-disorder=1500ms", "--max-publisher-wait=1s")
+# A wait for publishers would hide a watermark that advances too early.
+TIMING_OPTIONS = ("--max-disorder=1500ms", "--max-publisher-wait=0s")
 
 
 class Broker:
@@ -61,9 +61,13 @@ class Broker:
 class Peer:
     """A gateway that publishes, and receives refusals and commands."""
 
-    def __init__(self, broker: Broker, protocol: int = mqtt.MQTTv311) -> None:
+    def __init__(
+        self, broker: Broker, protocol: int = mqtt.MQTTv311, username: str = ""
+    ) -> None:
         self.messages: queue.Queue[Any] = queue.Queue()
         self.client = mqtt.Client(protocol=protocol)
+        if username:
+            self.client.username_pw_set(username)
         self.client.on_message = lambda _, __, message: self.messages.put(message)
         self.client.on_subscribe = lambda *_: self.messages.put(None)
         self.client.connect("127.0.0.1", broker.port)

@@ -32,6 +32,9 @@ constexpr Duration kAcknowledgementTimeout = 5 * kSecond;
 constexpr Duration kBridgeStopTimeout = 3 * kSecond;
 // A longer time between two reads from the broker is a pause of the bridge.
 constexpr Duration kMaxReadInterval = kSecond;
+// A broker that acknowledges this many markers, and delivers nothing with QoS
+// 1, has no backlog and so drops them.
+constexpr int kMaxUnreturnedMarkerCount = 20;
 constexpr std::size_t kMaxDecodeBatchSize = 20000;
 constexpr std::size_t kMaxBufferedReadingCount = 5'000'000;
 constexpr RetryPolicy kReconnectPolicy{.initial_delay = 50 * kMillisecond,
@@ -85,7 +88,12 @@ class MqttBridge {
     while (is_running()) {
       absl::Status status = run_session();
       if (status.ok()) break;
-      if (!absl::IsUnavailable(status)) return status;
+      if (is_trial_connection_open()) {
+        // The broker may have refused the session because of that connection.
+        finish_trial(/*allows_second_connection=*/false);
+      } else if (!absl::IsUnavailable(status)) {
+        return status;
+      }
       warnings_.log_warning(std::string(status.message()));
       detect_denied_markers();
       has_lost_broker_ = true;
@@ -170,7 +178,7 @@ class MqttBridge {
         broker.optional_filters.push_back(*wider_filter);
       }
     }
-    if (!delivers_copies_.ok()) {
+    if (!delivers_copies_.ok() && allows_second_connection_.value_or(true)) {
       delivers_copies_ = probe_delivers_copies(broker, marker_topic_);
     }
     broker.uses_subscription_ids = delivers_copies_.value_or(false);
@@ -179,6 +187,8 @@ class MqttBridge {
 
   absl::Status run_session() {
     const MqttOptions broker = create_session_options();
+    if (!allows_second_connection_)
+      trial_connection_ = open_second_connection(broker);
     TWINWARP_ASSIGN_OR_RETURN(session_, MqttSession::connect_to_broker(broker));
     is_new_session_ = true;
     for (bool was_subscribed = false; is_running();) {
@@ -211,7 +221,9 @@ class MqttBridge {
       if (is_idle()) break;
       io_context_.run_one_for(kClusterPollTimeout);
     }
-    if (session_ && may_acknowledge()) session_->acknowledge_and_disconnect();
+    if (!session_ || !may_acknowledge()) return;
+    publish_outbound_messages();
+    session_->acknowledge_and_disconnect();
   }
 
   absl::Status serve_broker() {
@@ -266,7 +278,43 @@ class MqttBridge {
                marker_topic_);
   }
 
+  void detect_dropped_markers() {
+    if (session_->get_consecutive_puback_count() > kMaxUnreturnedMarkerCount &&
+        !std::exchange(are_markers_dropped_, true)) {
+      warnings_.log_warning(fmt::format(
+          "the broker does not deliver topic=\"{}\", so messages that wait "
+          "there may be late; allow the bridge to read it",
+          marker_topic_));
+    }
+  }
+
+  bool is_trial_connection_open() {
+    return trial_connection_.ok() &&
+           (*trial_connection_)->receive_messages(kBrokerPollTimeout).ok();
+  }
+
+  void finish_trial(bool allows_second_connection) {
+    allows_second_connection_ = allows_second_connection;
+    if (trial_connection_.ok())
+      (*trial_connection_)->acknowledge_and_disconnect();
+    trial_connection_ = absl::CancelledError();
+  }
+
+  void publish_outbound_messages() {
+    if (allows_second_connection_.value_or(true))
+      return outbound_.flush_messages();
+    const absl::Status status = outbound_.publish_in_session(*session_);
+    if (!status.ok()) warnings_.log_warning(std::string(status.message()));
+  }
+
   void start_connection() {
+    // A broker that derives the client ID from the login has closed the trial
+    // connection. There, each second connection would delete the session.
+    if (!allows_second_connection_) {
+      finish_trial(trial_connection_.ok()
+                       ? is_trial_connection_open()
+                       : !absl::IsPermissionDenied(trial_connection_.status()));
+    }
     // The broker may have restarted together with the bridge.
     const bool follows_outage = has_lost_broker_ || session_->is_resumed();
     watermark_.start_connection(follows_outage);
@@ -299,6 +347,8 @@ class MqttBridge {
   void queue_message(ReceivedMessage message) {
     MessageQueue::Entry entry{.message = std::move(message)};
     entry.is_marker = entry.message.topic == marker_topic_;
+    if (entry.is_marker && entry.message.packet_id != 0)
+      are_markers_dropped_ = false;
     entry.is_backlog = backlog_end_time_ || entry.message.was_queued;
     if (const auto time = parse_marker_time(options_, entry.message)) {
       if (time >= backlog_end_time_) backlog_end_time_.reset();
@@ -309,17 +359,17 @@ class MqttBridge {
   }
 
   void publish_messages() {
-    outbound_.flush_messages();
+    publish_outbound_messages();
     if (!options_.is_holding && !options_.format.uses_arrival_time) return;
     const std::optional<Time> time = watermark_.take_due_marker();
     if (!time) return;
     if (backlog_end_time_ == kMaxTime) backlog_end_time_ = time;
     MqttMessage marker{marker_topic_, std::to_string(*time)};
     detect_denied_markers();
-    if (are_markers_denied_) {
-      unpublished_marker_ = std::move(marker);
-      return;
-    }
+    detect_dropped_markers();
+    if (are_markers_denied_ || are_markers_dropped_)
+      unpublished_marker_ = marker;
+    if (are_markers_denied_) return;
     // A lost connection is handled when the next batch is received.
     const absl::Status status = session_->publish_message(marker, 1).status();
     if (!status.ok()) warnings_.log_warning(std::string(status.message()));
@@ -551,9 +601,12 @@ class MqttBridge {
        std::bind_front(&MqttBridge::refuse_series, this),
        std::bind_front(&MqttBridge::flush_readings, this)}};
   std::unique_ptr<MqttSession> session_;
+  // Open while the first session connects, to decide the next field.
+  absl::StatusOr<std::unique_ptr<MqttSession>> trial_connection_;
+  std::optional<bool> allows_second_connection_;
   std::unique_ptr<PendingRequest> commit_request_;
   std::unique_ptr<PendingRequest> limits_request_;
-  // If markers are denied, this one follows the messages of the next read.
+  // If markers do not return, this one follows the messages of the next read.
   std::optional<MqttMessage> unpublished_marker_;
   // Set while a received message may not be acknowledged.
   std::optional<Time> read_ahead_time_;
@@ -567,6 +620,7 @@ class MqttBridge {
   Time next_counts_time_ = clock_.get_monotonic_time() + kCountsInterval;
   bool has_polled_limits_ = false;
   bool are_markers_denied_ = false;
+  bool are_markers_dropped_ = false;
   bool is_new_session_ = false;
   bool has_lost_broker_ = false;
   bool is_stopping_ = false;

@@ -204,6 +204,7 @@ void MqttSession::set_callbacks() {
 
 void MqttSession::handle_puback(int packet_id, int reason) {
   unpublished_packet_ids_.erase(packet_id);
+  ++consecutive_puback_count_;
   publish_status_ = absl::OkStatus();
   if (reason < MQTT_RC_UNSPECIFIED) return;
   publish_status_ = {reason == MQTT_RC_NOT_AUTHORIZED
@@ -216,7 +217,10 @@ void MqttSession::handle_puback(int packet_id, int reason) {
 void MqttSession::handle_message(ReceivedMessage message) {
   has_message_ = true;
   message.was_queued = !is_subscribed() || was_window_full_;
-  if (message.packet_id != 0) ++unacknowledged_count_;
+  if (message.packet_id != 0) {
+    ++unacknowledged_count_;
+    consecutive_puback_count_ = 0;
+  }
   received_.push_back(std::move(message));
 }
 

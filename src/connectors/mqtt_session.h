@@ -75,6 +75,10 @@ class MqttSession {
   // allow its topic.
   const absl::Status& get_publish_status() const { return publish_status_; }
 
+  // The number of published messages that the broker has acknowledged since it
+  // last delivered one with QoS 1.
+  int get_consecutive_puback_count() const { return consecutive_puback_count_; }
+
   // Whether the broker has accepted the connection.
   bool is_connected() const { return is_connected_; }
   // Whether it still had the session then.
@@ -106,6 +110,7 @@ class MqttSession {
   std::vector<ReceivedMessage> received_;
   std::size_t suback_count_ = 0;
   std::size_t unacknowledged_count_ = 0;
+  int consecutive_puback_count_ = 0;
   std::set<int> unpublished_packet_ids_;
   Time next_keepalive_time_ = 0;
   bool is_connected_ = false;

@@ -48,7 +48,21 @@ absl::Status publish_with_qos_1(MqttSession& session,
                            [&] { return session.is_published(packet_id); });
 }
 
+absl::StatusOr<std::unique_ptr<MqttSession>> connect_and_wait(
+    const MqttOptions& options) {
+  TWINWARP_ASSIGN_OR_RETURN(auto session,
+                            MqttSession::connect_to_broker(options));
+  TWINWARP_RETURN_IF_ERROR(
+      wait_for_response(*session, [&] { return session->is_connected(); }));
+  return session;
+}
+
 }  // namespace
+
+absl::StatusOr<std::unique_ptr<MqttSession>> open_second_connection(
+    const MqttOptions& options) {
+  return connect_and_wait(create_probe_options(options));
+}
 
 OutboundPublisher::OutboundPublisher(const MqttOptions& options,
                                      std::string refusal_topic)
@@ -79,15 +93,37 @@ void OutboundPublisher::add_refusal(const std::string& topic,
 }
 
 void OutboundPublisher::add_command(const MqttMessage& command) {
-  const std::scoped_lock lock(mutex_);
-  payloads_by_command_topic_[command.topic] = command.payload;
+  unflushed_commands_[command.topic] = command.payload;
 }
 
 void OutboundPublisher::flush_messages() {
   const std::scoped_lock lock(mutex_);
+  for (auto& [topic, payload] : std::exchange(unflushed_commands_, {}))
+    payloads_by_command_topic_[topic] = std::move(payload);
   flushed_count_ = refusals_.size();
   if (flushed_count_ > 0 || !payloads_by_command_topic_.empty())
     condition_.notify_one();
+}
+
+absl::Status OutboundPublisher::publish_in_session(MqttSession& session) {
+  const std::scoped_lock lock(mutex_);
+  absl::Status status;
+  for (const auto& [topic, payload] : std::exchange(unflushed_commands_, {}))
+    status.Update(session.publish_message({topic, payload}, 0).status());
+  while (!refusals_.empty()) {
+    std::size_t count = std::min(refusals_.size(), kMaxRefusalsPerMessage);
+    status.Update(
+        session.publish_message(create_refusal_message(count), 1).status());
+    for (; count > 0; --count) refusals_.pop_front();
+  }
+  refusal_bytes_ = 0;
+  return status;
+}
+
+MqttMessage OutboundPublisher::create_refusal_message(std::size_t count) const {
+  const auto end = refusals_.begin() + static_cast<std::ptrdiff_t>(count);
+  return {refusal_topic_, fmt::format(R"({{"refused":[{}]}})",
+                                      fmt::join(refusals_.begin(), end, ","))};
 }
 
 void OutboundPublisher::run_until_stopped() {
@@ -141,11 +177,7 @@ bool OutboundPublisher::wait_for_messages() {
 
 absl::Status OutboundPublisher::open_connection() {
   if (session_) return absl::OkStatus();
-  TWINWARP_ASSIGN_OR_RETURN(auto session,
-                            MqttSession::connect_to_broker(options_));
-  TWINWARP_RETURN_IF_ERROR(
-      wait_for_response(*session, [&] { return session->is_connected(); }));
-  session_ = std::move(session);
+  TWINWARP_ASSIGN_OR_RETURN(session_, connect_and_wait(options_));
   return absl::OkStatus();
 }
 
@@ -170,10 +202,7 @@ absl::Status OutboundPublisher::publish_refusals() {
   std::unique_lock lock(mutex_);
   const std::size_t count = std::min(flushed_count_, max_batch_size_);
   if (count == 0) return absl::OkStatus();
-  const auto end = refusals_.begin() + static_cast<std::ptrdiff_t>(count);
-  const MqttMessage message{
-      refusal_topic_, fmt::format(R"({{"refused":[{}]}})",
-                                  fmt::join(refusals_.begin(), end, ","))};
+  const MqttMessage message = create_refusal_message(count);
   lock.unlock();
   TWINWARP_RETURN_IF_ERROR(open_connection());
   const absl::Status status = publish_with_qos_1(*session_, message);

@@ -13,6 +13,11 @@
 
 namespace twinwarp {
 
+// Opens the second connection of the bridge with `options`, and blocks until
+// the broker has accepted it.
+absl::StatusOr<std::unique_ptr<MqttSession>> open_second_connection(
+    const MqttOptions& options);
+
 // Publishes the refusals and the Sparkplug commands of a bridge. A broker may
 // disconnect a client whose message it denies, so this has its own connection
 // and thread. Call all methods on one thread.
@@ -29,6 +34,9 @@ class OutboundPublisher {
 
   // Starts to publish what has been added.
   void flush_messages();
+  // Replaces flush_messages if the broker allows no second connection. Each
+  // message gets one attempt.
+  absl::Status publish_in_session(MqttSession& session);
 
  private:
   static constexpr std::size_t kMaxRefusalsPerMessage = 500;
@@ -40,10 +48,15 @@ class OutboundPublisher {
   absl::Status open_connection();
   absl::Status publish_commands();
   absl::Status publish_refusals();
+
+  // Requires: `mutex_` is locked.
+  MqttMessage create_refusal_message(std::size_t count) const;
   void remove_refusals(std::size_t count);
 
   const MqttOptions options_;
   const std::string refusal_topic_;
+  // Payloads by topic. Not used on `thread_`.
+  std::map<std::string, std::string> unflushed_commands_;
 
   std::unique_ptr<MqttSession> session_;
   WarningLog warnings_;

@@ -15,6 +15,11 @@ constexpr std::int64_t kMinIntervalCount = 4;
 constexpr Duration kMinRunDuration = 1500 * kMillisecond;
 // A run of this length also resets the factor.
 constexpr std::int64_t kMaxLengthFactor = 256;
+// The wait for a shorter pause keeps the commit lag under 2 s.
+constexpr Duration kMinPauseDuration = kSecond;
+// A pause after a run of this duration is an outage, and says nothing about
+// other publishers.
+constexpr Duration kSteadyRunDuration = 10 * kMinute;
 // A hold lasts at most this much longer than the run before it, so that a brief
 // publisher does not stall commit for a max_hold of many minutes.
 constexpr Duration kInitialHoldDuration = 30 * kSecond;
@@ -47,6 +52,7 @@ void PublisherTable::record_message(
       publisher.newest_time = std::max(publisher.newest_time, reading.time);
     } else if (reading.time > hold.limit && reading.time < hold.gap_end_time) {
       hold.last_arrival_time = arrival_time;
+      publisher.paused_run_duration = 0;
     }
   }
   if (first_new_time == kMaxTime) return;
@@ -60,7 +66,9 @@ void PublisherTable::record_message(
   record_interval(publisher, first_new_time - previous_time, arrival_time);
   if (sampled_sensor) run.sampled_sensor = sampled_sensor;
   if (hold.gap_end_time != kMinTime) return;
-  if (run.sampled_sensor && has_length(run, publisher.length_factor)) {
+  if (run.sampled_sensor && has_length(run, publisher.length_factor) &&
+      arrival_time - run.start_arrival_time >=
+          std::min(2 * max_paused_run_duration_, kSteadyRunDuration)) {
     // The other half of max_disorder_ is for the delay of a timely message.
     hold.limit = publisher.newest_time +
                  std::max<Duration>(run.min_interval - max_disorder_ / 2, 0);
@@ -82,6 +90,11 @@ Time PublisherTable::limit_watermark(Time watermark) {
     });
   }
   for (const auto& [hash, publisher] : publishers_by_hash_) {
+    // A backlog would have followed the first message of the run by now.
+    if (unlimited_watermark_ > publisher.run.start_arrival_time) {
+      max_paused_run_duration_ =
+          std::max(max_paused_run_duration_, publisher.paused_run_duration);
+    }
     const Hold& hold = publisher.hold;
     if (hold.limit < watermark && is_holding(hold) && !is_dead_(hold.sensor))
       watermark = hold.limit;
@@ -109,6 +122,12 @@ void PublisherTable::record_interval(Publisher& publisher, Duration interval,
         publisher.newest_time - run.interval_end_time < run.period) {
       return;
     }
+    const Duration duration = run.end_arrival_time - run.start_arrival_time;
+    if (run.sampled_sensor && has_length(run, 1) &&
+        interval - run.period > kMinPauseDuration &&
+        duration < kSteadyRunDuration) {
+      publisher.paused_run_duration = duration;
+    }
     std::int64_t& factor = publisher.length_factor;
     if (has_length(run, factor))
       factor = has_length(run, kMaxLengthFactor) ? 1 : 2 * factor;
@@ -117,6 +136,7 @@ void PublisherTable::record_interval(Publisher& publisher, Duration interval,
   if (run.interval_count++ == 0) run.period = run.min_interval = interval;
   run.min_interval = std::min(run.min_interval, interval);
   run.interval_end_time = publisher.newest_time;
+  run.end_arrival_time = arrival_time;
 }
 
 bool PublisherTable::has_length(const RegularRun& run,

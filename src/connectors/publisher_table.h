@@ -43,6 +43,7 @@ class PublisherTable {
   // Messages whose timestamps have equal intervals.
   struct RegularRun {
     Time start_arrival_time = 0;
+    Time end_arrival_time = 0;
     // The first interval, and the shortest one.
     Duration period = 0;
     Duration min_interval = 0;
@@ -73,6 +74,8 @@ class PublisherTable {
     // Multiplies the length at which a run counts as regular. It doubles when
     // such a run ends, as those of a value with a deadband do.
     std::int64_t length_factor = 1;
+    // Of the run before its last pause, unless a backlog has followed.
+    Duration paused_run_duration = 0;
   };
 
   bool record_value(const Reading& reading);
@@ -89,6 +92,9 @@ class PublisherTable {
   absl::flat_hash_map<std::size_t, Publisher> publishers_by_hash_;
   // Of the sensors of states and counts.
   absl::flat_hash_map<SensorIndex, Value> last_values_;
+  // The highest paused_run_duration so far. With many publishers, their own
+  // length factors alone would leave one of them holding at all times.
+  Duration max_paused_run_duration_ = 0;
   // The last argument of limit_watermark.
   Time unlimited_watermark_ = 0;
 };

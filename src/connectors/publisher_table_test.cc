@@ -130,6 +130,37 @@ TEST_F(PublisherTableTest, ValueWithADeadbandStopsHolding) {
   EXPECT_LE(hold_count, 5);
 }
 
+TEST_F(PublisherTableTest, ManyIntermittentPublishersStopHoldingTogether) {
+  std::mt19937 random(1);
+  std::vector<bool> is_changing(200);
+  Time last_delay_time = now;
+  const Time start_time = now;
+  for (std::size_t scan = 0; scan < 3600; ++scan) {
+    if (advance_time(kSecond / 2) > kSecond) last_delay_time = now;
+    for (std::size_t index = 0; index < is_changing.size(); ++index) {
+      is_changing[index] = random() % 100 < (is_changing[index] ? 85U : 5U);
+      topic = fmt::format("p/deadband/{}", index);
+      if (is_changing[index]) publish_value("weld.current", 1, now);
+      topic = fmt::format("p/burst/{}", index);
+      if ((scan + index) % 60 < 16) publish_value("weld.current", 1, now);
+    }
+    topic = "p/regular";
+    publish_value("weld.current", 1, now);
+  }
+  EXPECT_LT(last_delay_time - start_time, kMinute);
+  EXPECT_GT(advance_time(5 * kSecond), 4 * kSecond);
+}
+
+TEST_F(PublisherTableTest, NewestFirstBacklogDoesNotAffectOtherPublishers) {
+  publish_regularly("weld.current", kSecond);
+  advance_time(3 * kSecond);
+  for (const Duration age : {Duration{0}, kSecond, 2 * kSecond})
+    publish_value("weld.current", 1, now - kStep - age);
+  topic = "p/other";
+  publish_regularly("weld.current", kSecond);
+  EXPECT_GT(advance_time(3 * kSecond), 0);
+}
+
 TEST(SourceLimitsTest, PrefersTheMaxHoldOfTheSource) {
   const std::string body =
       R"({"settings": {"max_hold": "10s", "max_ahead": "1h"},

@@ -16,7 +16,10 @@ def cluster(start_module_cluster):
     return start_module_cluster(*CLUSTER_OPTIONS, plant=INGEST_PLANT, node_count=1)
 
 
-@pytest.mark.parametrize("marker_rule", ["topic twinwarp/mqtt/marker/#", ""])
+@pytest.mark.parametrize(
+    "marker_rule",
+    ["topic twinwarp/mqtt/marker/#", "topic write twinwarp/mqtt/marker/#", ""],
+)
 def test_denied_messages_lose_no_reading(cluster, tmp_path, marker_rule):
     acl = tmp_path / "acl"
     acl.write_text(f"topic plant/#\ntopic spBv1.0/+/NDATA/+\n{marker_rule}\n")
@@ -51,6 +54,39 @@ def test_oversized_refusal_blocks_no_other(cluster, tmp_path, setting):
 
         topics = [refusal["topic"] for refusal in peer.receive_refusals(40)]
         assert topics == 40 * ["plant/gateway"]
+
+
+@pytest.fixture
+def single_id_bridge(cluster, tmp_path):
+    """A peer and a bridge whose connections all get the same client ID."""
+    with (
+        run_broker(tmp_path, "use_username_as_clientid true") as broker,
+        contextlib.closing(Peer(broker, username="gateway")) as peer,
+        run_bridge(cluster, broker, "--broker-user=bridge") as bridge,
+    ):
+        yield peer, bridge
+
+
+def test_refusals_keep_the_session_of_a_single_client_id(cluster, single_id_bridge):
+    peer, _ = single_id_bridge
+    readings = []
+    for _ in range(5):
+        peer.publish("plant/unknown", 1)
+        assert len(peer.receive_refusals(1)) == 1
+        readings += peer.publish_series(10)
+
+    assert_stored_once(cluster, readings)
+
+
+# Known issue: A broker that assigns client IDs loses messages at a bridge's start.
+@pytest.mark.xfail(raises=AssertionError, strict=True)
+def test_restart_keeps_the_session_of_a_single_client_id(cluster, single_id_bridge):
+    peer, bridge = single_id_bridge
+    bridge.stop()
+    readings = peer.publish_series(10)
+    bridge.start()
+
+    assert_stored_once(cluster, readings)
 
 
 def create_certificate(directory, name, issuer=None, *options):
