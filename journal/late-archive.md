@@ -43,6 +43,9 @@ A source's next watermark may wait for the response, and a few percent of the re
 
 - A failed write gives `"archived": false` after 0.5 s, not 503. With 503, a client would repeat the request and its old watermark, so a full archive would stop commit.
   Writers set those readings aside and continue. Telegraf cannot, and repeats its request.
+- Setting them aside was not enough. With three voters short of disk space, one late reading kept the bridge from acknowledging, and blocked the Python writer
+  after `max_pending_count` further readings; `feed` repeated its backlog ahead of all current readings. Each lost its hold until space was freed. Now a repeat
+  gets only the spare room of a round, and the bridge publishes the refusal and acknowledges.
 - Merges write at most 500,000 readings a second. When they fall behind, large blocks are refused first.
 
 `bench/late_archive.py` sends 1,350,000 late readings in each of two phases, to five local nodes under the reference load. Cells are the lag's p50 and p99 in ms.

@@ -135,6 +135,8 @@ class Writer:
         self._sent_count = 0
         # The length of the prefix of the written readings that is decided.
         self._decided_count = 0
+        # The decided readings after that prefix, which an unarchived one ends.
+        self._later_decided_count = 0
         # The decided readings for whose refusals on_refusal has returned.
         self._reported_count = 0
         self._flushed_count = 0
@@ -190,9 +192,8 @@ class Writer:
             self._last_readings[sensor] = reading
             self._backlogs.record_reading(time, now)
             self._written_count += 1
-            pending_count = self._written_count - self._get_completed_count()
-            if pending_count > self._max_pending_count:
-                self._wait_until_decided(None)
+            if self._get_pending_count() > self._max_pending_count:
+                self._wait_until_decided(None, self._may_resume_writing)
         return reading
 
     def flush(self) -> None:
@@ -248,20 +249,32 @@ class Writer:
             return self._decided_count
         return self._reported_count
 
+    def _get_pending_count(self) -> int:
+        decided_count = self._get_completed_count() + self._later_decided_count
+        return self._written_count - decided_count
+
+    def _may_resume_writing(self) -> bool:
+        """Whether there is room, although late readings wait for the archive."""
+        has_room = self._get_pending_count() <= self._max_pending_count
+        return has_room and self._later_decided_count > 0
+
     def _raise_if_stopped(self) -> None:
         if self._error:
             raise self._error
         if self._is_closed:
             raise ValueError(f"the writer of source={self._source!r} is closed")
 
-    def _wait_until_decided(self, timeout: Optional[float]) -> None:
+    def _wait_until_decided(
+        self, timeout: Optional[float], may_return: Callable[[], bool] = lambda: False
+    ) -> None:
+        def is_finished() -> bool:
+            return self._get_completed_count() >= count or may_return()
+
         count = self._flushed_count = self._written_count
         self._condition.notify_all()
         with self._backlogs.record_wait():
-            self._condition.wait_for(
-                lambda: self._get_completed_count() >= count or self._error, timeout
-            )
-        if self._get_completed_count() < count:
+            self._condition.wait_for(lambda: is_finished() or self._error, timeout)
+        if not is_finished():
             raise self._error or UnavailableError(
                 f"{count - self._get_completed_count()} readings are undecided after "
                 f"timeout={timeout}s"
@@ -318,14 +331,17 @@ class Writer:
         newest = max((entry.reading.time for entry in entries), default=now)
         watermark = self._advance_watermark(min(newest, time_limit))
         if monotonic() >= self._archive_retry_time:
-            self._archive_retry_time = monotonic() + _ARCHIVE_RETRY_SECONDS
-            entries += self._unarchived_entries
-            self._unarchived_entries = []
+            # A longer round would delay the current readings.
+            entries += self._unarchived_entries[:_MAX_REQUEST_SIZE]
+            del self._unarchived_entries[:_MAX_REQUEST_SIZE]
         refusals = self._send_oldest_first(entries, watermark)
         with self._condition:
             previous_count = self._decided_count
             if not self._unarchived_entries:
                 self._decided_count = self._sent_count
+            self._later_decided_count = (
+                self._sent_count - self._decided_count - len(self._unarchived_entries)
+            )
             self._condition.notify_all()
         if refusals or self._decided_count > previous_count:
             self._refusal_pool.submit_task(
@@ -474,4 +490,6 @@ class Writer:
                 refusals.append(Refusal(entry.reading, item["code"], item["message"]))
             else:
                 self._unarchived_entries.append(entry)
+        if len(refusals) < len(refused) and monotonic() >= self._archive_retry_time:
+            self._archive_retry_time = monotonic() + _ARCHIVE_RETRY_SECONDS
         return refusals

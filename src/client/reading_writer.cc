@@ -55,9 +55,7 @@ void ReadingWriter::add_reading(OutgoingReading reading) {
 void ReadingWriter::flush_readings(std::optional<Time> watermark) {
   if (watermark) watermark_ = watermark;
   is_flush_due_ |= watermark.has_value() || !buffer_.empty();
-  if (is_flush_due_ && undecided_request_count_ == 0 && status_.ok()) {
-    start_round();
-  }
+  if (is_round_due() && undecided_request_count_ == 0) start_round();
 }
 
 void ReadingWriter::wait_until_idle(StatusCallback done) {
@@ -82,6 +80,10 @@ void ReadingWriter::close_source(StatusCallback done) {
 
 void ReadingWriter::start_round() {
   if (requests_.empty()) last_endpoint_ = client_.choose_endpoint();
+  for (; is_retry_due() && buffer_.size() < round_size_;
+       unarchived_readings_.pop_front()) {
+    buffer_.push_back(std::move(unarchived_readings_.front()));
+  }
   partition_by_primary(take_oldest_readings());
 
   if (watermark_) {
@@ -219,7 +221,7 @@ void ReadingWriter::adapt_round_size() {
 void ReadingWriter::finish_round() {
   if (status_.ok()) decided_watermark_ = sent_watermark_;
   adapt_round_size();
-  if (is_flush_due_ && status_.ok()) return start_round();
+  if (is_round_due()) return start_round();
   if (!is_idle()) return;
   for (const StatusCallback& done : std::exchange(idle_callbacks_, {})) {
     done(status_);
@@ -287,11 +289,10 @@ absl::Status ReadingWriter::handle_response(const Request& request,
 
 void ReadingWriter::defer_unarchived_readings(
     WriteResult result, const std::vector<std::size_t>& unarchived_indexes) {
-  if (unarchived_readings_.empty()) {
+  if (!std::exchange(is_retry_delayed_, true)) {
     retry_timer_.expires_after(kArchiveRetryDelay);
     retry_timer_.async_wait(lifetime_.guard_callback([this](auto /*error*/) {
-      std::ranges::move(std::exchange(unarchived_readings_, {}),
-                        std::back_inserter(buffer_));
+      is_retry_delayed_ = false;
       flush_readings(std::nullopt);
     }));
   }
@@ -300,8 +301,14 @@ void ReadingWriter::defer_unarchived_readings(
   };
   std::vector<OutgoingReading> decided_readings;
   for (std::size_t index = 0; index < result.readings.size(); ++index) {
-    (is_unarchived(index) ? unarchived_readings_ : decided_readings)
-        .push_back(result.readings[index]);
+    if (!is_unarchived(index))
+      decided_readings.push_back(result.readings[index]);
+  }
+  for (const WriteRefusal& refusal : result.refusals) {
+    if (!is_unarchived(refusal.index)) continue;
+    unarchived_readings_.push_back(result.readings[refusal.index]);
+    if (handle_deferral_)
+      handle_deferral_(unarchived_readings_.back(), refusal);
   }
   std::erase_if(result.refusals, [&](const WriteRefusal& refusal) {
     return is_unarchived(refusal.index);

@@ -67,6 +67,14 @@ class ReadingWriter {
   // From now on, the cluster stores a state again if its time is refused.
   void enable_resending() { resends_late_states_ = true; }
 
+  // `handle_deferral` gets each refusal whose reading is not archived yet, and
+  // is therefore sent again. It may change that reading's context.
+  using DeferralHandler =
+      std::function<void(OutgoingReading&, const WriteRefusal&)>;
+  void set_deferral_handler(DeferralHandler handle_deferral) {
+    handle_deferral_ = std::move(handle_deferral);
+  }
+
   // Buffers a reading. The caller must bound the undecided readings.
   void add_reading(OutgoingReading reading);
 
@@ -101,6 +109,12 @@ class ReadingWriter {
     std::unique_ptr<PendingRequest> pending;
   };
 
+  bool is_retry_due() const {
+    return !is_retry_delayed_ && !unarchived_readings_.empty();
+  }
+  bool is_round_due() const {
+    return (is_flush_due_ || is_retry_due()) && status_.ok();
+  }
   void start_round();
   // Returns the highest watermark that the round's first request may carry.
   Time find_watermark_limit() const;
@@ -120,11 +134,15 @@ class ReadingWriter {
   ClusterClient& client_;
   std::string source_;
   ResultHandler handle_result_;
+  DeferralHandler handle_deferral_;
   simdjson::dom::parser parser_;
   std::deque<OutgoingReading> buffer_;
   // The length of the prefix of `buffer_` that is sorted by time.
   std::size_t sorted_count_ = 0;
-  std::vector<OutgoingReading> unarchived_readings_;
+  // They get only the room in a round that `buffer_` leaves.
+  std::deque<OutgoingReading> unarchived_readings_;
+  // Whether `retry_timer_` is running.
+  bool is_retry_delayed_ = false;
   boost::asio::steady_timer retry_timer_{client_.get_io_context()};
   Lifetime lifetime_;
   bool resends_late_states_ = false;

@@ -79,6 +79,8 @@ class MqttBridge {
       has_lost_broker_ = true;
     }
     writer_.enable_resending();
+    writer_.set_deferral_handler(
+        std::bind_front(&MqttBridge::handle_deferral, this));
     client_.start_routing(list_sensor_lps(plant));
     signals_.async_wait([this](auto... /*result*/) { is_stopping_ = true; });
   }
@@ -532,10 +534,19 @@ class MqttBridge {
     record_decision(reading);
   }
 
+  // An unacknowledged message would stop the markers and all later messages.
+  void handle_deferral(OutgoingReading& reading, const WriteRefusal& refusal) {
+    if (pending_.detach_reading(reading)) {
+      add_refusal(pending_.get_topic(reading), refusal.code,
+                  refusal.message + "; it is not archived yet");
+    }
+  }
+
   void handle_result(const WriteResult& result) {
     statistics_.add_result(result);
     for (const WriteRefusal& refusal : result.refusals) {
       const OutgoingReading& refused = result.readings[refusal.index];
+      if (pending_.is_detached(refused)) continue;
       add_refusal(pending_.get_topic(refused), refusal.code, refusal.message);
       if (refusal.code != "too_far_ahead") continue;
       if (const auto sensor =

@@ -23,6 +23,17 @@ void PendingReadings::remove_readings(
   }
 }
 
+bool PendingReadings::detach_reading(OutgoingReading& reading) {
+  if (is_detached(reading) || count_ >= options_.max_count / 2) return false;
+  Message message{
+      .topic = get_topic(reading), .reading_count = 1, .is_detached = true};
+  remove_readings({&reading, 1});
+  reading.context = ++last_context_;
+  messages_[reading.context] = std::move(message);
+  ++count_;
+  return true;
+}
+
 bool PendingReadings::send_kept_readings() {
   if (count_ >= options_.max_count) return kept_readings_by_sensor_.empty();
   for (auto& [sensor, kept] : std::exchange(kept_readings_by_sensor_, {})) {

@@ -38,6 +38,13 @@ class PendingReadings {
     return messages_.at(reading.context).topic;
   }
   void remove_readings(std::span<const OutgoingReading> decided_readings);
+  // Lets the message of a refused `reading` be acknowledged while that waits
+  // for the late archive. Returns false if it is detached already, or if the
+  // buffer is half full.
+  bool detach_reading(OutgoingReading& reading);
+  bool is_detached(const OutgoingReading& reading) const {
+    return messages_.at(reading.context).is_detached;
+  }
 
   // Sends the last readings that a full buffer has kept, if there is room.
   // Returns false while there are any; the watermark must wait for them.
@@ -51,6 +58,7 @@ class PendingReadings {
     std::string topic;
     bool blocks_acknowledgement = false;
     std::size_t reading_count = 0;
+    bool is_detached = false;
   };
 
   struct KeptReading {
