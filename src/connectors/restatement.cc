@@ -37,6 +37,21 @@ class RestatedReadings {
         });
   }
 
+  // A forwarded buffer has no reading of a gate whose station has stopped. The
+  // outage readings of one LP and time count as those of one source.
+  void extend_closed_outages(const plant::PlantDefinition& plant) {
+    const auto get_lp = [&](SensorIndex sensor) {
+      return plant.objects[plant.sensors[sensor].object].lp;
+    };
+    std::map<LpIndex, std::set<Time>> times_by_lp;
+    for (const auto& [sensor, time] : closed_outages_)
+      times_by_lp[get_lp(sensor)].insert(time);
+    for (SensorIndex sensor = 0; sensor < plant.sensors.size(); ++sensor) {
+      for (const Time time : times_by_lp[get_lp(sensor)])
+        closed_outages_.emplace(sensor, time);
+    }
+  }
+
   // A ReadingSource.
   absl::Status read_interval(const plant::PlantDefinition& plant, Time from,
                              Time to, const ReadingConsumer& consume) {
@@ -171,6 +186,7 @@ absl::StatusOr<nlohmann::json> restate_kpis(
     const Time end_time = std::min(to, get_version_end_time(genesis, version));
     TWINWARP_RETURN_IF_ERROR(readings.find_closed_outages(
         plant, std::exchange(start_time, end_time), end_time));
+    readings.extend_closed_outages(plant);
   }
 
   KpiAccumulator accumulator(genesis, object, from, to, std::nullopt);

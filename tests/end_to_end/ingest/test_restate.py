@@ -115,3 +115,29 @@ def test_without_late_readings_it_equals_the_route_across_an_edit(start_cluster)
         report = restate_interval(api, begin, end, *options)
         assert report[scope] == report["committed"][scope]
         assert report[scope]["job_count"] > 0
+
+
+def test_gate_without_a_reading_in_a_forwarded_outage_stays_closed(start_cluster):
+    objects, sensors = [], []
+    for name in ("running", "stopped"):
+        objects += [
+            {"name": f"{name}-in", "type": "source", "next": [name]},
+            {"name": name, "type": "station", "cycle_time": "200ms", "next": ["out"]},
+        ]
+        sensors.append({"name": name, "object": name, "kind": "cycle_complete"})
+    objects = [x | {"lp": 0} for x in (*objects, {"name": "out", "type": "sink"})]
+    plant = {"format": 1, "objects": objects, "sensors": sensors}
+    api = ApiClient(start_cluster("--max-hold=1s", plant=plant, node_count=1))
+    begin = time.time_ns() + 2 * SECOND
+    end = begin + 3 * SECOND
+    first = [create_reading(sensor["name"], begin, 1) for sensor in sensors]
+    assert api.post_readings(first, source="plc", watermark=begin).status == 200
+    api.cluster.wait_for_commit(end)
+    late = [create_reading("running", x, 1) for x in range(end, begin, -2 * STEP)]
+    wait_until(
+        lambda: all(x["archived"] for x in api.post_readings(late).json["refused"])
+    )
+
+    report = restate_interval(api, begin, end, "--object", "stopped")
+    assert report["committed"]["object"]["job_count"] > 10
+    assert report["object"]["job_count"] <= 1
