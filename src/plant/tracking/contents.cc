@@ -397,7 +397,8 @@ void check_level_mismatch(Step& step) {
   if (std::abs(difference) < std::abs(mismatch.difference))
     mismatch.difference = difference;
   if (mismatch.correction_time <= now) {
-    mismatch.is_reported = std::abs(mismatch.difference) > 2 * kLevelTolerance;
+    mismatch.is_reported =
+        !is_new && std::abs(difference) > 2 * kLevelTolerance;
     // A stopped line has some of its queue in objects without a sensor. Only
     // sightings would return such parts once they are withdrawn here.
     const bool can_correct =
@@ -419,7 +420,13 @@ void withdraw_surplus_bodies(Step& step) {
   const std::uint64_t count =
       step.get_view().copy_record<MissingPartsRecord>().count;
   step.erase_all_records<MissingPartsRecord>();
-  if (step.get_core().part_count <= count + kLevelTolerance) return;
+  // A single body may only be waiting for evidence. Readers downstream remove
+  // a small surplus themselves, and know which bodies it consists of.
+  const std::uint32_t tolerance =
+      step.get_object().section.precedes_readers ? 2 * kLevelTolerance : 1;
+  if (step.get_core().part_count <=
+      step.get_view().copy_record<LevelRecord>().count + tolerance)
+    return;
   while (step.get_core().part_count > count) {
     const PartId id = step.get_slot(0).part.id;
     withdraw_part(step, 0);

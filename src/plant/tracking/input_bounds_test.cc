@@ -183,5 +183,27 @@ TEST(InputBoundsTest, LargeCountIsAdoptedOverTimeUntilTheNextOne) {
   EXPECT_EQ(plant.get_totals().shipped, 0);
 }
 
+// The reader reports the 200 bodies of another LP in reverse order.
+TEST(ClaimRateTest, ClaimsShareTheLimitOnRequestsBetweenLps) {
+  TestPlant plant(format_plant_file(
+      R"({"name":"in","type":"source","lp":0,"next":"far"},
+         {"name":"far","type":"conveyor","lp":0,"capacity":200,
+          "travel_time":"10h","next":"near"},
+         {"name":"near","type":"conveyor","lp":1,"capacity":300,
+          "travel_time":"10h","initial_parts":300,"next":"check"},
+         {"name":"check","type":"station","lp":1,"cycle_time":"1s",
+          "next":"out"},
+         {"name":"out","type":"sink","lp":1})",
+      R"({"name":"in.id","object":"in","kind":"body_id"},
+         {"name":"check.id","object":"check","kind":"body_id"})"));
+  for (int index = 0; index < 200; ++index) {
+    const std::string id = fmt::format("VIN{}", index);
+    plant.add_reading(kSecond + index * kMillisecond, "in.id", id);
+    plant.add_reading(kMinute - index * kMillisecond, "check.id", id);
+  }
+  EXPECT_LE(plant.run_until(kMinute + 2 * kSecond).count_departed("check"), 70);
+  EXPECT_GE(plant.run_until(2 * kMinute).count_departed("check"), 200);
+}
+
 }  // namespace
 }  // namespace twinwarp::plant

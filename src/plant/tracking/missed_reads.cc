@@ -213,22 +213,22 @@ bool is_surplus_part(const Step& step, const PartId& id) {
        state.find_record_by_id<SightedIdRecord>(id) != nullptr)) {
     return true;
   }
+  const auto* const record = state.find_record_by_id<OvertakenRecord>(id);
+  const std::int64_t age =
+      record != nullptr ? count_sightings(step) - record->sighting_count : 0;
+  const auto sequence = state.copy_record<SequenceRecord>();
   // Where bodies can bypass this reader, only its own adoptions are a surplus.
-  if (!step.get_object().is_main_flow_reader &&
-      state.copy_record<SequenceRecord>().duplicate_count == 0)
-    return false;
+  if (!step.get_object().is_main_flow_reader)
+    return sequence.duplicate_count > 0 && age >= kMinAgeInOrder;
   const bool is_anonymous = !is_real_id(step.get_plant(), id);
   if (is_anonymous && is_order_fixed(step)) return true;
-  const auto* const record = state.find_record_by_id<OvertakenRecord>(id);
   const GateRecord* const counter = find_closed_gate(state, kCompletionGate);
-  const auto sequence = state.copy_record<SequenceRecord>();
   const bool has_not_passed =
       (counter != nullptr && counter->sampling_interval == 0) ||
       (sequence.duplicate_count > 0 && !loses_reads(step)) ||
       step.get_object().section.loop_sink != kNoObject;
-  return record != nullptr && (is_anonymous || has_not_passed) &&
-         count_sightings(step) - record->sighting_count >=
-             (is_order_fixed(step) ? kMinAgeInOrder : kMinAgeOutOfOrder);
+  return (is_anonymous || has_not_passed) &&
+         age >= (is_order_fixed(step) ? kMinAgeInOrder : kMinAgeOutOfOrder);
 }
 
 bool is_presumed_missed(const Step& step, const PartId& id) {
