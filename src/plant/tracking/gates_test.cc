@@ -145,6 +145,17 @@ TEST(GateTest, QueuedCompletionsAreNoRepeatedSamples) {
   }
 }
 
+TEST(GateTest, QueuedCompletionCountsAsTheFirstReading) {
+  TestPlant plant = create_weld_line("cycle_complete");
+  const SensorIndex sensor =
+      find_sensor(plant.get_definition(), "weld.cycle_complete").value();
+  for (int index = 0; index < 3; ++index) {
+    plant.add_readings({{kTestStartTime + kSecond + index, sensor,
+                         kQueuedEventSequence, Value::from_number(1)}});
+  }
+  EXPECT_EQ(get_gate(plant.run_until(2 * kSecond))["sensor_count"], 3);
+}
+
 void resend_bit(TestPlant& plant, Duration time, Duration original_time,
                 double value, std::uint32_t index = 0) {
   plant.add_readings(
