@@ -1,17 +1,14 @@
 """A loopback cluster of many node processes, a commit monitor and a reading audit."""
 
-import collections
 import contextlib
 import json
 import os
-import random
 import re
 import shutil
 import signal
 import subprocess
 import sys
 import tempfile
-import threading
 import time
 import traceback
 from http.client import HTTPException
@@ -28,23 +25,6 @@ IS_CONTROL = "--control" in sys.argv
 def get_option(name, default):
     values = [x.split("=", 1)[1] for x in sys.argv if x.startswith(f"--{name}=")]
     return type(default)(values[0]) if values else default
-
-
-def log_message(text):
-    print(f"{time.strftime('%H:%M:%S')} {text}", flush=True)
-
-
-def load_car_plant(lp_count):
-    """Returns examples/car-plant.json, with consecutive objects in each of the LPs."""
-    lines = Path("examples/car-plant.json").read_text().splitlines()
-    plant = json.loads("\n".join(x for x in lines if not x.strip().startswith("//")))
-    objects = plant["objects"]
-    lps = {
-        x["name"]: index * lp_count // len(objects) for index, x in enumerate(objects)
-    }
-    for entry in objects:
-        entry["lp"] = lps[entry.get("station", entry["name"])]
-    return plant
 
 
 class Cluster:
@@ -216,78 +196,6 @@ class Cluster:
         )
         if result.returncode != 0:
             raise TimeoutError(f"cluster wait: {result.stderr}")
-
-
-def describe_status(status):
-    states = {x["index"]: x["state"] for x in status["nodes"] if x["state"] != "active"}
-    return (
-        f"epoch={status['epoch']} coordinator={status['coordinator']} "
-        f"healthy={status['healthy']} lag={status['commit_lag_seconds']:.2f}s "
-        f"inactive_nodes={states} voters={status['voters']} "
-        f"holding_commit={status['holding_commit'][:300]!r} "
-        f"warnings={[x[:160] for x in status['warnings'][:3]]}"
-    )
-
-
-def sample_lags(cluster, duration_seconds):
-    """Returns the commit lag in seconds after each 5 s."""
-    lags = []
-    for _ in range(duration_seconds // 5):
-        time.sleep(5)
-        status = cluster.get_status()
-        lags.append(round(status["commit_lag_seconds"], 1))
-    log_message(
-        f"rolled_back_count={status['rolled_back_count']} committed_event_count="
-        f"{status['committed_event_count']} {describe_status(status)[:230]}"
-    )
-    return lags
-
-
-class RandomSource(threading.Thread):
-    """A holding source that sends random values to the sensors of `kinds`."""
-
-    def __init__(self, cluster, plant, kinds, rate, body_id_count=50):
-        super().__init__(daemon=True)
-        self.cluster, self.rate, self.body_id_count = cluster, rate, body_id_count
-        self.sensors = [x for x in plant["sensors"] if x["kind"] in kinds]
-        self.generator, self.counters = random.Random(1), collections.Counter()
-        self.stop_event, self.lock = threading.Event(), threading.Lock()
-        self.start()
-
-    def delay_readings(self, seconds):
-        with self.lock:
-            time.sleep(seconds)
-
-    def create_reading(self, time_ns):
-        sensor = self.generator.choice(self.sensors)
-        self.counters[sensor["name"]] += 1
-        value = {
-            "counter": self.counters[sensor["name"]],
-            "body_id": f"B{self.generator.randrange(self.body_id_count)}",
-            "fault": self.generator.random() < 0.5,
-        }[sensor["kind"]]
-        return {"sensor": sensor["name"], "time": time_ns, "value": value}
-
-    def run(self):
-        begin = time.time_ns()
-        while not self.stop_event.wait(0.1):
-            with self.lock:
-                end = min(time.time_ns(), begin + 10 * SECOND)
-            count = round((end - begin) * self.rate / SECOND)
-            body = {
-                "source": "gateway",
-                "watermark": end,
-                "readings": [
-                    self.create_reading(begin + (x + 1) * (end - begin) // count)
-                    for x in range(count)
-                ],
-            }
-            while not self.stop_event.is_set():
-                response = self.cluster.try_request(1, "POST", "/v1/readings", body)
-                if response and response.status in (200, 422):
-                    break
-                time.sleep(0.05)
-            begin = end
 
 
 def run_case(check):

@@ -1,0 +1,53 @@
+# Errors of content that accumulate
+
+## Problem
+
+With faultless sensors, the twin kept shipped bodies in its stores, and forecasts were up to 10% too high.
+The model sends the wrong body to repaint: it samples one, or gives a late verdict to the next. A reader then
+sights the right one, which has shipped, and adopts it. Only a reader that no body can bypass withdrew the
+wrong one. A level withdrew only parts without an ID, and only when its sensor reported.
+
+## Decisions
+
+The first three rows are the loop of `drift_test.cc` after 48 h, with polled levels. The truth is 0 bodies.
+The others are `bench/tracking_drift.py`, seed 1, 264 h: the content error on day 2 and on the last day.
+
+| Case | Before | After |
+|---|---|---|
+| Readers in both lanes: bodies in the bank | 40 | 2 |
+| Those and one at the inspection, no verdicts: bank and store | 35 and 44 | 2 and 0 |
+| A reader in one lane, with levels: store | 11 | 0 |
+| `counted-line`, first readers, counters and levels | 4, 12 | 4, 4 |
+| The same with a repaint loop | 25, 23 | 7, 6 |
+| `inspection` with a repaint loop, readers, counters and levels | 29, 31 | 5, 5 |
+
+**A lane's reader withdraws one overtaken body for each that it has adopted.** That alone gives the first two
+rows, which were measured with a wait of 30 sightings. It now waits for 5, as a lane sees only some bodies.
+
+**A level withdraws the oldest bodies if it cannot push them on.** A later sighting adopts such a body again.
+With a tolerance of one body everywhere, `counted-line` with readers and levels withdrew 2,276 parts instead
+of 519. So the tolerance is four before a reader, which gives 844.
+
+**A timer finds a mismatch while the sensor is silent.** Correcting every such mismatch raised the error of
+the work in progress from 5.3% to 6.4% with counters and levels. Twice the tolerance gave 6.7%. So without
+readers, a stopped line's mismatch is only reported.
+
+## Smaller rules
+
+- **Falls of a counter.** "The reading that adds the fewest jobs" cannot be the whole rule, because a reset
+  always adds fewer than a wrap. A wrap wins if the time on shift supports it.
+- **Resent bits.** An event lacks a good value's original time, so comparing times failed. A resent 1 undoes only a resent 0.
+- **Frozen counters.** Each adoption is reported to all preceding counters. The property test then failed,
+  since it did not count finished jobs whose parts were withdrawn as duplicates. Reporting only to counters
+  that are two cycles late did not avoid that, and left 4 surplus parts.
+- **Conflicting IDs.** A claim and its lookup are charged like searches. With 1,000 conflicting IDs a second on
+  8 nodes, the lag stayed at 1.1 s. A lookup alone is free, or every reader would be limited to 20 bodies a second.
+
+## Not solved
+
+- With readers and counters but no levels, a queue can lie behind counted lanes instead of before them: errors
+  of 81 and 102 on `counted-line` with a repaint loop. A lane's counter that skips a count when its body
+  would be far too early gave 81 and 85, and wrote off more than the property test allows. It was not kept.
+- With a reader in only one lane and no level, the bank still held 26 to 31 bodies.
+- A sink's reader is over 3 jobs off in 12 of the random plants, in both directions. In some of them gates
+  count every arriving part, so the layout does not tell a lost read from a surplus.

@@ -1,0 +1,31 @@
+"""The contents of the stores around a repaint loop, on the second day."""
+
+import pytest
+
+import tracking_accuracy as accuracy
+import tracking_drift as drift
+
+MAX_CONTENT_ERROR = 10
+
+
+def compute_content_error(sensor_set):
+    plant = drift.apply_layout(accuracy.load_plant("counted-line"), "repaint")
+    (scores,) = drift.score_seed(plant, [drift.Case(sensor_set)], 54, None, 1)
+    return scores[drift.EARLY_ERROR]
+
+
+def test_levels_set_the_contents_behind_the_last_reader():
+    error = compute_content_error("first-readers+line-counters+levels")
+
+    assert error <= MAX_CONTENT_ERROR
+
+
+# Known issue: Sparse sensors bias the contents and the forecast.
+@pytest.mark.xfail(
+    raises=pytest.fail.Exception, strict=True, reason="docs/known-issues.md"
+)
+def test_queue_stays_before_counted_lanes():
+    error = compute_content_error("readers+line-counters")
+
+    if error > MAX_CONTENT_ERROR:
+        pytest.fail(f"error={error} exceeds MAX_CONTENT_ERROR={MAX_CONTENT_ERROR}")
