@@ -107,6 +107,7 @@ describes the code of its time. The [docs](../docs) describe the present.
 - [How counters and ID readers correct the twin](tracking.md)
 - [The content of a section, and the identity of its parts](section-contents.md)
 - [Readers after outages and bad reads](reader-sequences.md)
+- [Errors of content that accumulate](content-drift.md)
 - [PLC restarts, outages and clock offsets](plc-faults.md)
 - [A wrong content is a wrong flow: outages, final repair loops and guessed queues](outage-recovery.md)
 - [Estimates in the objects' own state](parameter-estimation.md)
