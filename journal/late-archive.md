@@ -62,9 +62,13 @@ The phases took 24 and 16 s, with senders in Python, and the export of all 2.7 m
 simulation of all readings: a resend would repeat an old fault after its end, and the mark of a lost hold would release a gate whose readings are there.
 Dropping every mark would be wrong too, since silence without a forwarded buffer would count as a stop. So a first pass finds the marks that a late reading follows.
 
+That alone failed `bench/gateway_outage.py`: a stopped station sends no completion, so it kept its mark and produced jobs. A mark does not name its source,
+and a restore marks all sources at one time, so the time alone cannot group them. The marks of one LP and time now end together. With that, under the reference
+load and with an outage of 10 minutes, history had 18,765,263 readings and the archive 288,526, each once, and the digests and KPIs of `restate` and `simulate` were equal.
+
 ## Limits
 
-- A sensor that reports only changes, and had none during the outage, keeps its mark in a restatement.
+- An LP keeps its marks in a restatement if none of its marked sensors has a late reading. One such reading ends them all, also if the forwarded buffer was incomplete.
 - The archive does not keep the order of different values with one sensor, time and sequence.
 - Each page is one file and one key in the database's manifest. By calculation, the reference load adds about 200 a day.
 - The fault simulator does not run the archive. Scripted and end-to-end tests do.
