@@ -22,6 +22,11 @@ from mutations import Mutation, load_mutations
 MUTATIONS = load_mutations()
 REPOSITORY = Path(__file__).resolve().parents[2]
 SCRIPTED_TESTS = "build/bin/scripted_test"
+# By mutation: the scripted test to run first. Without an entry, the search is slower.
+DETECTING_TESTS = dict(
+    line.split("\t")
+    for line in Path(__file__).with_name("detecting_tests.tsv").read_text().splitlines()
+)
 SIMULATOR = "build/bin/twinwarp_simulator"
 # A mutant may loop forever.
 CPU_LIMIT_SECONDS = 60
@@ -91,6 +96,10 @@ def run_program(
 
 
 def find_failed_test(tree: Path, mutation: Mutation) -> Failure | None:
+    if name := DETECTING_TESTS.get(mutation.name):
+        command = [SCRIPTED_TESTS, f"--gtest_filter={name}"]
+        if run_program(tree, mutation, command).returncode != 0:
+            return Failure(name, command)
     for shard_index in range(SHARD_COUNT):
         command = ["env", f"GTEST_TOTAL_SHARDS={SHARD_COUNT}"]
         command += [f"GTEST_SHARD_INDEX={shard_index}", SCRIPTED_TESTS]
