@@ -96,10 +96,10 @@ def run_program(
 
 
 def find_failed_test(tree: Path, mutation: Mutation) -> Failure | None:
-    if name := DETECTING_TESTS.get(mutation.name):
-        command = [SCRIPTED_TESTS, f"--gtest_filter={name}"]
+    if known_name := DETECTING_TESTS.get(mutation.name):
+        command = [SCRIPTED_TESTS, f"--gtest_filter={known_name}"]
         if run_program(tree, mutation, command).returncode != 0:
-            return Failure(name, command)
+            return Failure(known_name, command)
     for shard_index in range(SHARD_COUNT):
         command = ["env", f"GTEST_TOTAL_SHARDS={SHARD_COUNT}"]
         command += [f"GTEST_SHARD_INDEX={shard_index}", SCRIPTED_TESTS]
