@@ -146,11 +146,15 @@ bool has_ended_first_job(Step& step) {
 }
 
 // Returns the time on shift since the last sample of the counter `gate`. One
-// that is sampled rarely may have gone on counting in overtime.
+// that is updated rarely may have gone on counting in overtime, or while polls
+// repeated its value.
 Duration measure_working_time(const Step& step, const GateRecord& gate) {
   const Parameters parameters = step.get_parameters();
   const Time now = step.get_time();
-  const Duration elapsed = now - gate.reading_time;
+  const Duration elapsed =
+      now - std::clamp(gate.increase_time,
+                       gate.reading_time - gate.sampling_interval,
+                       gate.reading_time);
   if (parameters.calendar == kNoIndex) return elapsed;
   const Calendar& calendar = step.get_plant().calendars[parameters.calendar];
   Duration working_time = gate.sampling_interval;

@@ -228,6 +228,17 @@ TEST(GateTest, FallAddsOnlyTheJobsThatTheWorkingTimeSupports) {
   }
 }
 
+TEST(GateTest, PolledCounterWithRareUpdatesLosesNoJobAtAWrap) {
+  TestPlant plant(format_plant_file(
+      R"({"name":"in","type":"source","next":"weld"},
+         {"name":"weld","type":"station","cycle_time":"1m","next":"out"},
+         {"name":"out","type":"sink"})",
+      R"({"name":"count","object":"weld","kind":"counter","max":99})"));
+  for (int minute = 1; minute <= 1200; ++minute)
+    plant.add_reading(minute * kMinute, "count", minute / 12 * 12 % 100);
+  EXPECT_EQ(get_gate(plant.run_until(1200 * kMinute))["sensor_count"], 1200);
+}
+
 TEST(GateTest, CounterBeyondEightBitsDoesNotWrapAtThem) {
   expect_job_counts({}, {{5000, 0}, {4746, 0}, {4747, 1}});
 }
