@@ -11,6 +11,9 @@ and a plan beyond 105,000 orders [was built again](bugs/resent_plan_rebuilds_old
 | Unwrap each order alone | A request arrives in increasing order, so 0 precedes the 9,999 that shows the wrap |
 | Unwrap, with one letter in the logged value that says how far the request reaches | The order, the skipping and the fingerprints work across the wrap |
 
+Planners also use 9,999 to put an order last. Taken for a wrap, that order was built first, and a resent plan of 8,000 orders built 3,001 again.
+So a limit counts only once another value has come within 100 of it.
+
 A plan that ends exactly at such a limit and is resent in several requests equals a wrap, and is taken for one.
 
 **Forgotten orders.** Each page of fingerprints has a range of sequences, which outlives it. An order in that range, and below

@@ -91,6 +91,36 @@ TEST_F(EvictedOrdersTest, RequestAcrossTheWrapIsBuiltInItsOrder) {
   EXPECT_EQ(get_order("V0").end_time, get_order("V32767").end_time + kSecond);
 }
 
+TEST_F(EvictedOrdersTest, LargeRequestAcrossTheWrapLosesNoOrder) {
+  modulus_ = 10000;
+  batch_size_ = 4500;
+  EXPECT_EQ(build_orders(0, 22500), 22500);
+  EXPECT_EQ(build_orders(18000, 22500), 0);
+}
+
+TEST_F(EvictedOrdersTest, RequestThatBeginsAtTheLimitWraps) {
+  modulus_ = 10000;
+  ASSERT_EQ(build_orders(9990, 9999), 9);
+  ASSERT_EQ(build_orders(9999, 10005), 6);
+  EXPECT_EQ(get_order("V0").end_time, get_order("V9999").end_time + kSecond);
+}
+
+TEST_F(EvictedOrdersTest, IsolatedLimitPutsItsOrderLast) {
+  plant_.add_changes(R"({"orders":[{"id":"A","sequence":0},
+      {"id":"B","sequence":1},{"id":"Z","sequence":9999}]})");
+  plant_.run_until(kMillisecond);
+  plant_.add_changes(R"({"orders":[{"id":"C","sequence":2}]})");
+  plant_.run_until(kMinute);
+  EXPECT_LT(get_order("B").end_time, get_order("C").end_time);
+  EXPECT_LT(get_order("C").end_time, get_order("Z").end_time);
+}
+
+TEST_F(EvictedOrdersTest, PlanIsNotBuiltAgainAfterAnIsolatedLimit) {
+  ASSERT_EQ(build_orders(0, 8000), 8000);
+  ASSERT_EQ(build_orders(99999, 100000), 1);
+  EXPECT_EQ(build_orders(0, 8000), 0);
+}
+
 TEST_F(EvictedOrdersTest, WholePlanThatEndsAtAWrappingValueIsNotBuiltAgain) {
   ASSERT_EQ(build_orders(0, 9990), 9990);
   batch_size_ = 10000;

@@ -58,11 +58,10 @@ std::string get_order_id(const Json& order) {
 // Removes its letter from `text`.
 RequestExtent consume_request_extent(std::string& text) {
   for (std::size_t index = 0; index < kWrappingSequences.size(); ++index) {
-    for (const bool wraps : {false, true}) {
-      if (!text.ends_with(static_cast<char>((wraps ? 'A' : 'a') + index)))
-        continue;
+    for (const char base : {'a', 'A', 'E'}) {
+      if (!text.ends_with(static_cast<char>(base + index))) continue;
       text.pop_back();
-      return {kWrappingSequences[index], wraps};
+      return {kWrappingSequences[index], base != 'a', base == 'E'};
     }
   }
   return {};
@@ -154,13 +153,19 @@ class OrderConverter {
         kWrappingSequences.begin() - 1;
     if (index < 0) return;
     const std::uint32_t limit = kWrappingSequences[index];
+    const bool is_limit_isolated =
+        std::none_of(first, end, [&](const auto& entry) {
+          const std::uint32_t sequence = entry.first.second;
+          return sequence != limit && sequence >= limit - kMaxStepToLimit;
+        });
     bool wraps = false;
     for (std::uint32_t next_sequence = max_sequence; end != first;) {
       const std::uint32_t sequence = (--end)->first.second;
       wraps |= max_sequence == limit && next_sequence - sequence > limit / 2;
       next_sequence = sequence;
-      if (sequence <= limit / 2)
-        end->second.text += static_cast<char>((wraps ? 'A' : 'a') + index);
+      if (sequence > limit / 2 || (is_limit_isolated && !wraps)) continue;
+      const char wrap_base = is_limit_isolated ? 'E' : 'A';
+      end->second.text += static_cast<char>((wraps ? wrap_base : 'a') + index);
     }
   }
 

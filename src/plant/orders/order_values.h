@@ -4,7 +4,7 @@
 // number as Reading::sequence. Its value is "ID VARIANT COLOR", with an index
 // or "-" for each attribute, or only "ID" for a cancellation. A letter after
 // COLOR is the RequestExtent: the index of `limit` in kWrappingSequences from
-// "a", or from "A" if `wraps`.
+// "a", from "A" if `wraps`, or from "E" if also `is_limit_isolated`.
 
 #include <array>
 #include <cstdint>
@@ -23,6 +23,9 @@ inline constexpr std::size_t kMaxOrdersPerRequest = 10000;
 // A sequence whose highest value is one of these continues with low values.
 inline constexpr std::array<std::uint32_t, 4> kWrappingSequences = {
     9999, 32767, 65535, 99999};
+// Such a value is isolated if the next lower one is further away than this. It
+// then only puts its order last.
+inline constexpr std::uint32_t kMaxStepToLimit = 100;
 
 // Tells an order in the lower half of `limit` that its request, whose higher
 // sequences follow it, reaches `limit`.
@@ -32,6 +35,8 @@ struct RequestExtent {
   // The request ends at `limit` and has a gap of over half of that after this
   // order. Otherwise it is a plan that has not wrapped.
   bool wraps = false;
+  // Only an earlier request can have approached `limit`; see kMaxStepToLimit.
+  bool is_limit_isolated = false;
 };
 
 struct OrderChange {

@@ -85,19 +85,38 @@ void delay_source_part(Step& step, Duration delay = 1) {
       std::max(slot.ready_clock, step.get_core().work_clock + delay);
 }
 
+bool is_isolated_limit(std::uint32_t sequence, std::uint32_t max_received) {
+  return std::ranges::count(kWrappingSequences, sequence) > 0 &&
+         max_received < sequence - kMaxStepToLimit;
+}
+
+// Returns the highest sequence in the table, except for isolated limits.
+std::uint32_t find_max_sequence(const StateView& state) {
+  std::vector<std::uint32_t> sequences;
+  visit_orders(
+      state, [&](const Order& order) { sequences.push_back(order.sequence); });
+  std::ranges::sort(sequences);
+  std::uint32_t max_sequence = 0;
+  for (const std::uint32_t sequence : sequences) {
+    if (!is_isolated_limit(sequence, max_sequence)) max_sequence = sequence;
+  }
+  return max_sequence;
+}
+
 // Returns the value of Order::sequence for `change`. If the sequence wraps,
-// that is the nearest one to the highest so far.
+// that is the nearest one to the highest so far. Evicts the order that had its
+// ID in the previous cycle.
 std::uint32_t unwrap_sequence(Step& step, const OrderChange& change) {
   const std::optional<Order> former = OrderTable(step).find_order(change.id);
   const auto stored = step.get_view().copy_record<OrderHistoryRecord>();
   OrderHistoryRecord history = stored;
   std::uint32_t& max_received = history.max_received_sequence;
-  if (max_received == 0) {
-    visit_orders(step.get_view(), [&](const Order& order) {
-      max_received = std::max(max_received, order.sequence);
-    });
-  }
-  max_received = std::max({max_received, change.sequence, change.extent.limit});
+  if (max_received == 0) max_received = find_max_sequence(step.get_view());
+  if (is_isolated_limit(change.sequence, max_received)) return change.sequence;
+  if (!change.extent.is_limit_isolated ||
+      !is_isolated_limit(change.extent.limit, max_received))
+    max_received = std::max(max_received, change.extent.limit);
+  max_received = std::max(max_received, change.sequence);
   history.max_sequence = std::max(history.max_sequence, max_received);
   std::uint32_t sequence = change.sequence;
   if (const std::uint32_t modulus = history.get_modulus(); modulus != 0) {
@@ -105,9 +124,18 @@ std::uint32_t unwrap_sequence(Step& step, const OrderChange& change) {
         change.extent.limit == max_received && !change.extent.wraps;
     const std::uint32_t bound =
         history.max_sequence + (is_whole_plan ? 0 : modulus / 2);
-    sequence = former && former->sequence % modulus == sequence
-                   ? former->sequence
-                   : sequence + (bound - sequence) / modulus * modulus;
+    sequence += (bound - sequence) / modulus * modulus;
+    if (former && former->sequence % modulus == change.sequence) {
+      // The low values of a request across the wrap arrive before the orders
+      // that would have evicted `former`.
+      if (change.extent.wraps && change.extent.limit == max_received &&
+          former->sequence < sequence &&
+          former->status != OrderStatus::kPlanned) {
+        OrderTable(step).erase_order(change.id);
+      } else {
+        sequence = former->sequence;
+      }
+    }
   }
   history.max_sequence = std::max(history.max_sequence, sequence);
   if (history.max_sequence != stored.max_sequence ||
