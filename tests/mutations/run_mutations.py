@@ -22,7 +22,7 @@ from mutations import Mutation, load_mutations
 MUTATIONS = load_mutations()
 REPOSITORY = Path(__file__).resolve().parents[2]
 SCRIPTED_TESTS = "build/bin/scripted_test"
-# By mutation: the scripted test to run first. Without an entry, the search is slower.
+# By mutation, what to run first: a scripted test, or "simulator" with its flags.
 DETECTING_TESTS = dict(
     line.split("\t")
     for line in Path(__file__).with_name("detecting_tests.tsv").read_text().splitlines()
@@ -96,10 +96,6 @@ def run_program(
 
 
 def find_failed_test(tree: Path, mutation: Mutation) -> Failure | None:
-    if known_name := DETECTING_TESTS.get(mutation.name):
-        command = [SCRIPTED_TESTS, f"--gtest_filter={known_name}"]
-        if run_program(tree, mutation, command).returncode != 0:
-            return Failure(known_name, command)
     for shard_index in range(SHARD_COUNT):
         command = ["env", f"GTEST_TOTAL_SHARDS={SHARD_COUNT}"]
         command += [f"GTEST_SHARD_INDEX={shard_index}", SCRIPTED_TESTS]
@@ -125,6 +121,19 @@ def find_failed_seed(
         return None
     seed, message = min(failures, key=lambda failure: int(failure[0]))
     return Failure(f"seed {seed}: {message[:100]}", [*program, f"--seed={seed}"])
+
+
+def run_detecting_test(
+    tree: Path, mutation: Mutation, seed_count: int, job_count: int
+) -> Failure | None:
+    if mutation.name not in DETECTING_TESTS:
+        return None
+    name, *flags = DETECTING_TESTS[mutation.name].split()
+    if name == "simulator":
+        return find_failed_seed(tree, mutation, seed_count, job_count, *flags)
+    command = [SCRIPTED_TESTS, f"--gtest_filter={name}"]
+    has_failed = run_program(tree, mutation, command).returncode != 0
+    return Failure(name, command) if has_failed else None
 
 
 def report_outcome(tree: Path, mutation: Mutation, failure: Failure | None) -> bool:
@@ -171,11 +180,15 @@ def main() -> int:
             return 0
         build_programs(tree, options.jobs)
         failed_tests: list[Failure | None] = [None] * len(selected)
+        limits = (options.count, options.jobs)
+
+        def run_tests(mutation: Mutation) -> Failure | None:
+            failure = run_detecting_test(tree, mutation, *limits)
+            return failure or find_failed_test(tree, mutation)
+
         if not options.only_simulator:
             with ThreadPoolExecutor(options.jobs) as executor:
-                trees = [tree] * len(selected)
-                failed_tests = list(executor.map(find_failed_test, trees, selected))
-        limits = (options.count, options.jobs)
+                failed_tests = list(executor.map(run_tests, selected))
         outcomes = [
             report_outcome(
                 tree,
