@@ -145,36 +145,40 @@ bool has_ended_first_job(Step& step) {
          step.get_slot(0).stage == Stage::kFinished;
 }
 
-// Returns the time on shift since the last sample of the counter `gate`. One
-// that is updated rarely may have gone on counting in overtime, or while polls
-// repeated its value.
-Duration measure_working_time(const Step& step, const GateRecord& gate) {
+Duration measure_time_on_shift(const Step& step, Time start_time) {
   const Parameters parameters = step.get_parameters();
   const Time now = step.get_time();
-  const Duration elapsed =
-      now - std::clamp(gate.increase_time,
-                       gate.reading_time - gate.sampling_interval,
-                       gate.reading_time);
-  if (parameters.calendar == kNoIndex) return elapsed;
+  if (parameters.calendar == kNoIndex) return now - start_time;
   const Calendar& calendar = step.get_plant().calendars[parameters.calendar];
-  Duration working_time = gate.sampling_interval;
-  for (Time time = gate.reading_time; time < now;) {
+  Duration time_on_shift = 0;
+  for (Time time = start_time; time < now;) {
     const ShiftStatus status =
         calendar.get_shift_status(time, parameters.overtime);
     const Time end_time = std::min(status.valid_until, now);
-    if (status.is_on_shift) working_time += end_time - time;
+    if (status.is_on_shift) time_on_shift += end_time - time;
     time = end_time;
   }
-  return std::min(working_time, elapsed);
+  return time_on_shift;
+}
+
+// A counter that is updated rarely may have gone on counting in overtime, or
+// while polls repeated its value.
+CounterSample create_counter_sample(const Step& step, const GateRecord& gate,
+                                    double value) {
+  const Time now = step.get_time();
+  if (!gate.has_value || value >= gate.value) return {value, now};
+  const Time change_time = std::min(gate.increase_time, gate.reading_time);
+  return {value, now,
+          std::min(measure_time_on_shift(step, gate.reading_time) +
+                       gate.sampling_interval,
+                   now - change_time),
+          measure_time_on_shift(step, change_time)};
 }
 
 CounterChange interpret_count(Step& step, const SensorDefinition& sensor,
                               double value) {
   const GateRecord gate = modify_gate(step, kCompletionGate);
-  const CounterSample sample = {value, step.get_time(),
-                                gate.has_value && value < gate.value
-                                    ? measure_working_time(step, gate)
-                                    : 0};
+  const CounterSample sample = create_counter_sample(step, gate, value);
   const Duration interval =
       get_part_interval(step.get_object(), step.get_parameters());
   const double speed_factor =

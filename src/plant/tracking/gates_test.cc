@@ -236,7 +236,13 @@ TEST(GateTest, PolledCounterWithRareUpdatesLosesNoJobAtAWrap) {
       R"({"name":"count","object":"weld","kind":"counter","max":99})"));
   for (int minute = 1; minute <= 1200; ++minute)
     plant.add_reading(minute * kMinute, "count", minute / 12 * 12 % 100);
+  // It then reports each job, but is frozen from 90 until 20.
+  for (int minute = 1201; minute <= 1530; ++minute) {
+    plant.add_reading(minute * kMinute, "count",
+                      minute > 1490 && minute < 1520 ? 90 : minute % 100);
+  }
   EXPECT_EQ(get_gate(plant.run_until(1200 * kMinute))["sensor_count"], 1200);
+  EXPECT_EQ(get_gate(plant.run_until(1530 * kMinute))["sensor_count"], 1530);
 }
 
 TEST(GateTest, CounterBeyondEightBitsDoesNotWrapAtThem) {

@@ -74,9 +74,16 @@ CounterChange compare_samples(const SensorDefinition& sensor,
                               const CounterSample& sample, Duration cycle_time,
                               double speed_factor) {
   if (sample.value < gate.value) {
-    return interpret_fall(sensor, gate.value, sample.value,
-                          count_cycles(sample.working_time, cycle_time),
-                          speed_factor);
+    const auto interpret_within = [&](Duration working_time) {
+      return interpret_fall(sensor, gate.value, sample.value,
+                            count_cycles(working_time, cycle_time),
+                            speed_factor);
+    };
+    const CounterChange change = interpret_within(sample.working_time);
+    if (!change.is_jump || !sensor.max) return change;
+    // A counter with a declared range may have wrapped while it was frozen.
+    const CounterChange wrap = interpret_within(sample.frozen_working_time);
+    return wrap.is_discontinuous ? change : wrap;
   }
   return interpret_increase(
       sample.value - gate.value,

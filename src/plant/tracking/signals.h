@@ -30,6 +30,8 @@ struct CounterSample {
   // Only for a fall: how much of the time since the previous sample the station
   // can have worked.
   Duration working_time = 0;
+  // Likewise since the last increase.
+  Duration frozen_working_time = 0;
 };
 
 // `gate` and `former`, which may be null, are the state before `sample`.
