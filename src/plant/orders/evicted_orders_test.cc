@@ -1,5 +1,6 @@
 #include "plant/orders/evicted_orders.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "plant/orders/orders.h"
@@ -127,6 +128,23 @@ TEST_F(EvictedOrdersTest, WholePlanThatEndsAtAWrappingValueIsNotBuiltAgain) {
   EXPECT_EQ(build_orders(0, 10000), 10);
   EXPECT_EQ(build_orders(0, 10000), 0);
   EXPECT_EQ(build_orders(5, 10005), 5);
+}
+
+// Known issue: A wrap of order sequences can be misjudged.
+TEST_F(EvictedOrdersTest, PlanThatEndsAtALimitIsResentInSeveralRequests) {
+  ASSERT_EQ(build_orders(0, 10000), 10000);
+  const int planned_count = build_orders(0, 1000);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(planned_count, 0), "planned_count");
+}
+
+// Known issue: A wrap of order sequences can be misjudged.
+TEST_F(EvictedOrdersTest, SequenceKeepsWrappingAfterOneHigherValue) {
+  modulus_ = 10000;
+  ASSERT_EQ(build_orders(0, 11000), 11000);
+  plant_.add_changes(R"({"orders":[{"id":"Z","sequence":999999}]})");
+  plant_.run_until(time_ += 2 * kSecond);
+  const int planned_count = build_orders(11000, 12000);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(planned_count, 1000), "planned_count");
 }
 
 TEST_F(EvictedOrdersTest, ForgottenOrdersAreRejectedUntilTheyAreRenumbered) {
