@@ -39,8 +39,22 @@ It is the only node outside two zones. An explicit field would be one more thing
 
 More than two absent nodes used to mean that machines were still starting, so a recovery waited for `grace_period`. One zone no longer does.
 
-Two rules are for a failed link between two zones: a coordinator does not resign for a zone that it reaches only through relays, and it evicts
-a zone if no four nodes cover the broken links. Both come from reading the code. No simulator seed has yet failed without either.
+A coordinator evicts a zone if no four nodes cover the broken links. No simulator seed has yet failed without that rule.
+
+At first, a coordinator resigned for broken links unless it reached a whole zone only through relays. With 60% of the links between
+two zones cut, every voter found itself the cheaper loss. They resigned in turn, and 11 real nodes committed nothing until the cut
+ended after 42 s. The exception also kept a coordinator whose remaining nodes included a full disk.
+
+| Rule | Scripted runs without steady commit after 15 s, of 24 |
+|---|---|
+| Stay only for a wholly unreachable zone | 16 |
+| **Stay if one other zone covers the links, and three healthy nodes remain** | 0 |
+| Also resign if only the own zone covers them, and prefer a zone to a cover of three or four nodes | 0, so not kept |
+
+With 15% or 35% of one zone's links cut, the broken links are found one recovery at a time. The lag peaked at 2 to 13 s in 28 scripted runs.
+
+Two nodes that reach no coordinating voter also made the voters resign in turn, with or without zones, although commit advanced in each
+term. A voter that has resigned before now stays. One pass through the voters took up to 85 s, so this has no time limit.
 
 On 24 idle local nodes in three zones, with other work on the machine, commit resumed 0.09 to 0.11 s after the kill of a zone,
 and 0.45 to 1.45 s after its pause, in three trials each.

@@ -256,6 +256,7 @@ void ControlNode::end_epoch() {
         context_.get_heartbeat_interval() *
         (2 + context_.voters.get_rank(context_.get_index())) / 8;
     if (coordinator_->has_resigned()) {
+      state_.membership.record_resignation();
       next_election_time_ += 4 * context_.get_failure_timeout();
     }
     for (const NodeIndex voter : context_.voters) {

@@ -269,13 +269,16 @@ void Membership::relieve_node(NodeIndex node) {
 bool Membership::is_coordinator_cut_off() const {
   const NodeIndex self = context_.get_index();
   std::vector<NodePair> links = list_broken_links();
-  // If the link between two zones fails, their voters would resign in turn.
-  const std::set<NodeIndex> unreachable_zone = find_unreachable_zone();
   for (const auto& [index, node] : nodes_) {
     // Once could be a node that is slow, or that has just started.
-    if (node.relay_only_count >= 2 && !unreachable_zone.contains(index))
+    if (node.relay_only_count >= 2)
       links.emplace_back(std::minmax(self, index));
   }
+  if (links.empty()) return false;
+  // If links between two zones fail, their voters would resign in turn.
+  const std::set<NodeIndex> covering_zone = find_covering_zone(links);
+  if (!covering_zone.empty() && can_continue_without(covering_zone))
+    return false;
   const auto find_cover = [&](bool may_include_self) {
     return find_vertex_cover(
         links, kMaxCoverSize,
@@ -286,6 +289,8 @@ bool Membership::is_coordinator_cut_off() const {
   };
   const auto best = find_cover(true);
   const auto own = find_cover(false);
+  // The role has returned to this node, so the other ends may be faulty.
+  if (has_resigned_ && own && can_continue_without(own->nodes)) return false;
   return best && (!own || best->cost / kNodeCost < own->cost / kNodeCost);
 }
 
@@ -403,14 +408,14 @@ ZoneMap Membership::get_zones() const {
   return zones;
 }
 
-std::set<NodeIndex> Membership::find_unreachable_zone() const {
-  for (const auto& [name, nodes] : get_zones()) {
-    if (nodes.size() > 1 &&
-        std::ranges::all_of(nodes,
-                            std::bind_front(&Membership::is_absent, this)))
-      return nodes;
-  }
-  return {};
+bool Membership::can_continue_without(const std::set<NodeIndex>& nodes) const {
+  const std::size_t healthy_count =
+      std::ranges::count_if(nodes_, [&](const auto& entry) {
+        return !nodes.contains(entry.first) && !is_absent(entry.first) &&
+               get_eviction_cost(entry.first) >= kHealthyNodeCost;
+      });
+  return is_within_fault_model(get_zones(), nodes) &&
+         healthy_count >= context_.get_replica_count();
 }
 
 std::set<NodeIndex> Membership::find_covering_zone(

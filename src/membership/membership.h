@@ -59,6 +59,7 @@ class Membership {
   // Whether this node is the smaller loss than the nodes that it would have to
   // evict, so that another control node should coordinate.
   bool is_coordinator_cut_off() const;
+  void record_resignation() { has_resigned_ = true; }
 
   LinkMonitor& get_links() { return links_; }
   // Returns the broken links whose ends both respond, newest failure first.
@@ -112,8 +113,9 @@ class Membership {
   void check_silent_nodes();
   void check_suspected_zones();
   ZoneMap get_zones() const;
-  // Returns the nodes of a zone of which none answers this node directly.
-  std::set<NodeIndex> find_unreachable_zone() const;
+  // Whether the fault model allows the eviction of `nodes`, and enough healthy
+  // nodes would remain for all replicas of an LP.
+  bool can_continue_without(const std::set<NodeIndex>& nodes) const;
   // Returns the cheapest zone whose eviction removes all `links`, if any.
   std::set<NodeIndex> find_covering_zone(
       const std::vector<NodePair>& links) const;
@@ -153,6 +155,7 @@ class Membership {
   std::set<NodeIndex> checked_nodes_;
   // When a node last answered its first probe of a health check.
   Time arrival_time_ = kInfinitePast;
+  bool has_resigned_ = false;
   LinkMonitor links_;
   SilenceProber silences_{context_};
   std::uint64_t relayed_probe_count_ = 0;

@@ -8,6 +8,7 @@
 #include "base/record_codec.h"
 #include "cluster/genesis_store.h"
 #include "consensus/voter.h"
+#include "placement/zones.h"
 
 namespace twinwarp::scripted {
 namespace {
@@ -129,10 +130,14 @@ ScriptedCluster::ScriptedCluster(const ClusterOptions& options)
   genesis_.set_start_time(kStartTime);
   genesis_.set_node_count(options.node_count);
   *genesis_.mutable_settings() = options.settings;
+  if (!options.zones.empty()) {
+    for (const NodeIndex voter : choose_voters(options.zones))
+      genesis_.add_voters(voter);
+  }
   for (const NodeIndex node : list_nodes()) {
     WriteBatch batch;
     write_genesis(genesis_, node, batch);
-    if (node < get_voter_count(options.node_count)) {
+    if (VoterSet(genesis_).contains_node(node)) {
       write_initial_register(genesis_, kStartTime, {}, batch);
     }
     ScriptedDisk& disk = machines_.emplace_back(now_, network_, node).disk;
@@ -172,17 +177,20 @@ void ScriptedCluster::start_nodes(const std::vector<NodeIndex>& nodes) {
                                         });
     };
     machine.twin = std::make_unique<TwinNode>(
-        TwinNodeOptions{.index = node,
-                        .node_count = options_.node_count,
-                        .incarnation = last_incarnation_ += kIncarnationStep,
-                        .address = machine.port.address,
-                        .memory_budget_bytes = options_.memory_budget_bytes,
-                        .model_loader = {.load_model = std::bind_front(
-                                             load_revision, model_),
-                                         .version = model_.version},
-                        .on_service_created = attach_service,
-                        .on_declared_lost =
-                            [&machine] { machine.is_declared_lost = true; }},
+        TwinNodeOptions{
+            .index = node,
+            .node_count = options_.node_count,
+            .incarnation = last_incarnation_ += kIncarnationStep,
+            .address = machine.port.address,
+            .zone = options_.zones.empty() ? "" : options_.zones[node],
+            .is_tiebreaker = find_tiebreaker(options_.zones) == node,
+            .memory_budget_bytes = options_.memory_budget_bytes,
+            .model_loader = {.load_model =
+                                 std::bind_front(load_revision, model_),
+                             .version = model_.version},
+            .on_service_created = attach_service,
+            .on_declared_lost =
+                [&machine] { machine.is_declared_lost = true; }},
         machine, machine.port, machine.disk);
     network_.attach_node(node, *machine.twin);
     TWINWARP_CHECK(machine.twin->start().ok());

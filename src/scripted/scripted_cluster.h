@@ -99,6 +99,8 @@ struct ClusterOptions {
   std::size_t memory_budget_bytes = std::size_t{512} << 20;
   pb::Settings settings = get_default_settings();
   bool has_late_archive = false;
+  // Indexed by node; empty without zones.
+  std::vector<std::string> zones = {};
 };
 
 class ScriptedCluster {

@@ -163,6 +163,22 @@ TEST_F(LinkFaultTest, AColdStartReadsANodeThroughTwoRelays) {
   }
 }
 
+TEST_F(LinkFaultTest, CommitContinuesIfTwoNodesReachNoVoter) {
+  for (const bool is_cold_start : {false, true}) {
+    SCOPED_TRACE(::testing::Message() << "is_cold_start=" << is_cold_start);
+    ScriptedCluster& cluster = start_cluster({.node_count = 8});
+    cluster.get_network().cut_links(5, {0, 1, 2, 3, 4});
+    cluster.get_network().cut_links(6, {0, 1, 2, 3, 4});
+    if (is_cold_start) {
+      cluster.stop_nodes(cluster.list_nodes());
+      cluster.start_nodes(cluster.list_nodes());
+    }
+    // Each voter resigns once.
+    cluster.run_for(kMinute);
+    expect_steady_progress(7);
+  }
+}
+
 TEST_F(LinkFaultTest, AnEmptyVoterWithoutBulkLanesBlocksNoColdStart) {
   ScriptedCluster& cluster = start_cluster();
   cluster.stop_nodes(cluster.list_nodes());

@@ -28,6 +28,18 @@ MUTATIONS = [
         "ORIGINAL if (MUTANT) return;",
     ),
     Mutation(
+        "resign_for_links_to_one_zone",
+        "membership/membership.cc",
+        "can_continue_without(covering_zone)",
+        "ORIGINAL && !MUTANT",
+    ),
+    Mutation(
+        "resign_after_every_election",
+        "membership/membership.cc",
+        "can_continue_without(own->nodes)",
+        "ORIGINAL && !MUTANT",
+    ),
+    Mutation(
         "let_the_tiebreaker_coordinate",
         "control/control_node.cc",
         "context_.self.is_tiebreaker()",
