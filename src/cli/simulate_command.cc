@@ -23,6 +23,7 @@
 #include "plant/kpi/kpi.h"
 #include "plant/kpi/parts.h"
 #include "plant/kpi/state_json.h"
+#include "plant/kpi/undetermined.h"
 #include "plant/model/simulation.h"
 #include "plant/orders/orders.h"
 
@@ -182,13 +183,16 @@ Json describe_sample(const plant::PlantDefinition& definition,
   return sample;
 }
 
-// Returns the jobs of each replication of a what-if without changes.
+// Returns the jobs of each replication of a what-if with the --changes.
 Json forecast_job_counts(const plant::PlantModel& live,
                          const Snapshot& snapshot,
                          const SimulateArguments& arguments) {
   const plant::PlantDefinition& definition = live.get_definition();
-  const std::vector<Reading> readings = plant::create_fork_readings(
+  std::vector<Reading> readings = plant::create_fork_readings(
       definition, snapshot, arguments.parameters == "estimated");
+  std::ranges::copy(load_changes(definition, arguments, snapshot.time),
+                    std::back_inserter(readings));
+  std::ranges::stable_sort(readings, {}, &Reading::time);
   const std::int64_t start_count =
       plant::count_kpis(definition, snapshot).plant.job_count;
   Json counts = Json::array();
@@ -235,6 +239,8 @@ void sample_simulation(const plant::PlantModel& model, Time end_time,
   const plant::PlantDefinition& definition = model.get_definition();
   const plant::KpiTotals initial_kpis =
       plant::count_kpis(definition, result.snapshot);
+  const auto initial_flows =
+      plant::list_flow_samples(definition, result.snapshot);
   std::ofstream file(arguments.samples_path);
   while (file && result.snapshot.time < end_time) {
     const Time time = result.snapshot.time;
@@ -242,6 +248,10 @@ void sample_simulation(const plant::PlantModel& model, Time end_time,
         model, time + std::min(arguments.sample_interval, end_time - time),
         arguments.thread_count, inputs, result);
     Json sample = describe_sample(definition, initial_kpis, result);
+    if (!arguments.readings_path.empty())
+      sample["kpis"].update(plant::describe_undetermined_values(
+          definition, initial_flows,
+          plant::list_flow_samples(definition, result.snapshot)));
     if (arguments.replication_count > 0) {
       sample["forecast_job_counts"] =
           forecast_job_counts(model, result.snapshot, arguments);
@@ -277,6 +287,11 @@ void run_simulate(const SimulateArguments& arguments) {
     throw CommandError(
         fmt::format("--duration: \"{}\" exceeds 10 years", arguments.duration));
   }
+  if (!arguments.readings_path.empty() && !arguments.changes_path.empty() &&
+      arguments.replication_count == 0)
+    throw CommandError(
+        "--changes excludes --readings, unless --forecast-replications is "
+        "given");
   const auto definition = get_option(
       arguments.plant_path,
       plant::parse_plant(get_or_throw(read_file(arguments.plant_path))));
@@ -357,10 +372,9 @@ void add_simulate_command(CLI::App& app) {
                       "Replay these readings, as the live twin would")
           ->needs(start);
   add_readings_file_options(command, arguments->readings_format);
-  command
-      .add_option("--changes", arguments->changes_path,
-                  "JSON file with an array of what-if changes")
-      ->excludes(readings);
+  command.add_option("--changes", arguments->changes_path,
+                     "JSON file with an array of what-if changes; with "
+                     "--readings, those of each forecast");
   command
       .add_option("--orders", arguments->orders_path,
                   "CSV or JSON file of orders to build")

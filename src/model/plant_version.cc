@@ -48,6 +48,11 @@ json PlantVersion::describe_part(const plant::PartLocation& location) const {
   return plant::convert_to_json(*definition_, location);
 }
 
+std::vector<plant::FlowSample> PlantVersion::list_flow_samples(
+    const Snapshot& snapshot) const {
+  return plant::list_flow_samples(*definition_, snapshot);
+}
+
 plant::KpiTotals PlantVersion::count_kpis(const Snapshot& snapshot) const {
   return plant::count_kpis(*definition_, snapshot);
 }

@@ -10,6 +10,7 @@
 #include "plant/kpi/deadlock.h"
 #include "plant/kpi/kpi.h"
 #include "plant/kpi/parts.h"
+#include "plant/kpi/undetermined.h"
 
 namespace twinwarp {
 
@@ -50,6 +51,8 @@ class PlantVersion {
   virtual plant::KpiTotals count_kpis(const Snapshot& snapshot) const;
   virtual plant::KpiCounters count_object_kpis(const Snapshot& snapshot,
                                                ObjectIndex object) const;
+  virtual std::vector<plant::FlowSample> list_flow_samples(
+      const Snapshot& snapshot) const;
   virtual plant::Kpis derive_kpis(const plant::KpiCounters& from,
                                   const plant::KpiCounters& to,
                                   Duration interval) const;

@@ -15,6 +15,7 @@ constexpr ModelVersion kFirstCoverageModelVersion = 4;
 // The answers of earlier model versions have no observed_share. In a longer
 // interval, their time counts as unobserved.
 constexpr ModelVersion kFirstObservedShareModelVersion = 5;
+constexpr ModelVersion kFirstUndeterminedModelVersion = 5;
 
 void add_observed_shares(const plant::PlantDefinition& definition,
                          const KpiSample& from, const KpiSample& to,
@@ -72,10 +73,12 @@ void KpiAccumulator::add_sample(const PlantVersion& plant,
       (sample.kind == SampleKind::kBeforeSwitch ? sums->to : sums->from)
           .merge(counters);
     }
+    first_flows_.clear();
     return;
   }
   if (is_first) {
     interval_sums_.from = counters;
+    first_flows_ = counters.flows;
   } else if (has_steps_) {
     step_sums_.to.merge(counters);
     steps_.push_back(describe_interval(plant, std::move(step_sums_),
@@ -85,6 +88,9 @@ void KpiAccumulator::add_sample(const PlantVersion& plant,
     interval_sums_.to.merge(counters);
     body_ = describe_interval(plant, std::move(interval_sums_),
                               samples_.front().time, sample);
+    if (!object_ && sample.model_version >= kFirstUndeterminedModelVersion)
+      body_.update(plant::describe_undetermined_values(
+          plant.get_definition(), first_flows_, counters.flows));
   }
   step_sums_ = {.from = counters};
   step_start_time_ = sample.time;

@@ -65,6 +65,8 @@ class KpiAccumulator {
   std::size_t sample_count_ = 0;
   SampleSums interval_sums_;
   SampleSums step_sums_;
+  // Of the first sample. Empty after a version switch.
+  std::vector<plant::FlowSample> first_flows_;
   Time step_start_time_ = 0;
   nlohmann::json body_;
   nlohmann::json steps_ = nlohmann::json::array();

@@ -3,6 +3,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "model/plant_version.h"
 #include "plant/kpi/observed_time.h"
@@ -15,6 +16,7 @@ struct KpiSample {
 
   plant::KpiTotals totals;
   plant::ObservedTimes observed_times;
+  std::vector<plant::FlowSample> flows;
 };
 
 // With `object`, totals.plant has the counters of that object alone. They are 0

@@ -16,6 +16,7 @@
 #include "model/revision/plant_source.h"
 #include "plant/definition/names.h"
 #include "plant/kpi/state_json.h"
+#include "plant/kpi/undetermined.h"
 #include "scenario/request.h"
 
 namespace twinwarp {
@@ -360,13 +361,14 @@ absl::Status get_forecast(const ScenarioApi& api, HttpRequest& request,
                                      const pb::ScenarioRecord& record,
                                      OptionalArea area) {
     const Time commit_point = record.request().fork_time();
-    return create_json_response(
-        {{"consistency", "speculative"},
-         {"commit_point", format_time(commit_point)},
-         {"age_seconds",
-          static_cast<double>(std::max<Duration>(now - commit_point, 0)) /
-              kSecond},
-         {"result", describe_result(plant, record, area)}});
+    json body = plant::describe_undetermined_contents(plant);
+    body.update({{"consistency", "speculative"},
+                 {"commit_point", format_time(commit_point)},
+                 {"age_seconds", static_cast<double>(std::max<Duration>(
+                                     now - commit_point, 0)) /
+                                     kSecond},
+                 {"result", describe_result(plant, record, area)}});
+    return create_json_response(body);
   };
   api.scenarios.read_forecast(
       get_detail(area_name),

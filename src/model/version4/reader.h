@@ -14,6 +14,11 @@ class Reader : public PlantVersion {
 
   std::vector<plant::Wait> list_waits(const Snapshot& snapshot) const override;
   plant::KpiTotals count_kpis(const Snapshot& snapshot) const override;
+  // KPIs listed no undetermined values.
+  std::vector<plant::FlowSample> list_flow_samples(
+      const Snapshot& /*snapshot*/) const override {
+    return {};
+  }
   plant::KpiReport derive_kpi_report(const plant::KpiTotals& from,
                                      const plant::KpiTotals& to) const override;
 

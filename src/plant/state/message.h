@@ -120,8 +120,8 @@ enum class MessageKind : std::uint8_t {
   kReaderVacancy,
   // `link` is the output of the receiver that leads to the sender.
   kIdleBranch,
-  // See plant/estimation/observations.h. A neighbor of a line returns the first
-  // with `flag` unless it has a part waiting, or a free slot.
+  // See plant/estimation/observations.h. The first is described in
+  // plant/estimation/neighbor_queries.h.
   kSupplyQuery = 80,
   kSurvey,
   kSurveyReply,
