@@ -126,6 +126,7 @@ def group_sensors(plant: Any) -> dict[str, list[Any]]:
 
     objects = plant["objects"]
     stores = [entry["name"] for entry in objects if entry["type"] in ("buffer", "oven")]
+    conveyors = [entry["name"] for entry in objects if entry["type"] == "conveyor"]
     inspections = [entry["name"] for entry in objects if entry["type"] == "inspection"]
     line_ends = [sensor["object"] for sensor in select_kind("counter")]
     stations = [entry["name"] for entry in objects if "cycle_time" in entry]
@@ -141,6 +142,7 @@ def group_sensors(plant: Any) -> dict[str, list[Any]]:
         "faults": select_kind("fault"),
         "running": create_sensors("running", line_ends),
         "levels": create_sensors("count", stores),
+        "conveyor-levels": create_sensors("count", conveyors),
         "verdicts": create_sensors("verdict", inspections),
         "readers": readers,
         "first-readers": readers[: len(readers) // 2 + 1],

@@ -111,3 +111,13 @@ def test_estimates_remove_the_bias_against_the_ground_truth(parameters):
     for run in forecast_accuracy.run_backtest(options, "counted-line", 1).values():
         bias = forecast_accuracy.compute_bias([run])
         assert bias > 7 if parameters == "modeled" else abs(bias) < 1.5
+
+
+@pytest.mark.parametrize("sensors", ["line-counters", "readers+line-counters+levels"])
+def test_backtest_of_a_plant_with_a_repaint_loop_meets_the_targets(sensors):
+    arguments = ["--replications=10", "--shifts=20", "--sensors", sensors]
+    options = forecast_accuracy.create_parser().parse_args(arguments)
+    runs = list(forecast_accuracy.run_backtest(options, "paint-shop-3", 1000).values())
+    assert forecast_accuracy.report_case(sensors, runs)
+    # Three standard deviations below 80% of 20 shifts.
+    assert forecast_accuracy.compute_coverage(runs) >= 53

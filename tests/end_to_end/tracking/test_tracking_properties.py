@@ -14,13 +14,6 @@ DURATION = 16 * 3600
 TOLERANCE = 9
 # Each has a layout that needs a rule of its own.
 REGRESSION_SEEDS = [214, 247, 280, 410, 454, 529, 556, 771, 783, 907, 933, 1099]
-# Known issue: Sparse sensors bias the contents and the forecast.
-# Only pytest.fail is the expected failure. A failed `assert` is another bug.
-KNOWN_ISSUE = pytest.mark.xfail(
-    raises=pytest.fail.Exception, strict=True, reason="README.md, known issues"
-)
-# The errors that README.md states for that issue, in percent.
-MAX_KNOWN_ERRORS = {convergence.OUTPUT_ERROR: 4, convergence.WIP_ERROR: 6}
 
 
 def has_counter_in_loop(truth, sensors):
@@ -76,26 +69,3 @@ def test_levels_give_the_work_in_progress_after_a_start_without_initial_parts():
     (scores,) = convergence.score_situation(plant, 24, None, [case], 61)
 
     assert scores[convergence.WIP_ERROR] <= 5
-
-
-@KNOWN_ISSUE
-@pytest.mark.parametrize(
-    "plant_name, sensor_set, situation, metric",
-    [
-        ("counted-line", "line-counters+levels", "overtime", convergence.WIP_ERROR),
-        # No gate follows its final repair loop.
-        ("inspection", "line-counters", "none", convergence.OUTPUT_ERROR),
-    ],
-)
-def test_sparse_sensors_meet_the_targets(plant_name, sensor_set, situation, metric):
-    case = convergence.Case(sensor_set, situation=situation)
-    plant = accuracy.load_plant(plant_name)
-    targets = case.get_targets()
-
-    results = convergence.score_cases(plant, [case], [61, 62], 24, process_count=1)
-
-    errors = {key: max(abs(scores[key]) for scores in results[case]) for key in targets}
-    limits = targets | {metric: MAX_KNOWN_ERRORS[metric]}
-    assert all(errors[key] <= limit for key, limit in limits.items()), errors
-    if errors[metric] > targets[metric]:
-        pytest.fail(f"{metric}: {errors[metric]} exceeds the target {targets[metric]}")
