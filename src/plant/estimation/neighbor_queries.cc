@@ -38,6 +38,13 @@ bool has_waiting_part(const Step& step) {
          step.get_slot(0).stage == Stage::kFinished;
 }
 
+// The only part of a short conveyor travels during much of the line's cycle.
+bool can_supply_line(const Step& step) {
+  return has_waiting_part(step) ||
+         (step.has_type(ObjectType::kConveyor) &&
+          step.get_view().get_core().part_count == step.get_capacity());
+}
+
 bool has_slot_for_counted_part(const Step& step) {
   const std::uint32_t part_count = step.get_view().get_core().part_count;
   return part_count < step.get_capacity() || step.has_type(ObjectType::kSink) ||
@@ -116,7 +123,7 @@ bool handle_neighbor_query(Step& step, const Event& event) {
     case NeighborQuery::kReply:
       return true;
     case NeighborQuery::kWaitingPart:
-      is_ready = has_waiting_part(step);
+      is_ready = can_supply_line(step);
       break;
     case NeighborQuery::kFreeSlot:
       is_ready = has_slot_for_counted_part(step);
