@@ -111,6 +111,8 @@ describes the code of its time. The [docs](../docs) describe the present.
 - [PLC restarts, outages and clock offsets](plc-faults.md)
 - [A wrong content is a wrong flow: outages, final repair loops and guessed queues](outage-recovery.md)
 - [Estimates in the objects' own state](parameter-estimation.md)
+- [The backtest, and when a line runs at its own pace](forecast-backtest.md)
+- [Values that the sensors do not determine](undetermined-values.md)
 - [Why a counted station is silent](silent-stations.md)
 - [The status of a robot](robot-status.md)
 - [An independent ground truth](ground-truth.md)

@@ -11,7 +11,7 @@
 - **Test:** `ContentsTest.CounterAdoptsAnInitialQueueThatDrainsLate`.
 - **Cost:** it caused [a surplus behind a frozen counter](frozen_counter_leaves_surplus.md). Forecasts with
   modeled parameters rise, because the missing parts no longer hide that the file overstates the plant.
-- **Open:** a queue that never drains. The plant of `tests/known_issues/model/counters_alone_bias_forecast.py` gives identical
+- **[Undetermined](../undetermined-values.md):** a queue that never drains. The store of `tests/end_to_end/tracking/test_undetermined.py` gives identical
   readings with 14 and with 300 initial parts, but forecasts of 195.0 and 202.7 jobs. No rule can tell the two apart. The twin
   assumes the fewest parts, and forecasts 193.0.
 - **Also open:** a counter on a final inspection counts inspections, not jobs, so the output has the error of the sampled
