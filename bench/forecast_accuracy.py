@@ -115,7 +115,7 @@ def compute_content_error(truth: GroundTruth, sample: Sample, twin: Any) -> floa
     errors.subtract(
         areas[x["object"]] for x in twin["locations"] if x["object"] in areas
     )
-    return 100 * sum(map(abs, errors.values())) / len(sample.locations)
+    return 100 * sum(abs(error) for error in errors.values()) / len(sample.locations)
 
 
 def run_backtest(

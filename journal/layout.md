@@ -19,6 +19,12 @@ The one flat fan-out is the probe of which nodes are reachable, which cannot dep
 
 The search for the coordinator keeps its own loop, because it must let only one of all waiting calls through.
 
+## Directories
+
+`plant/model` had 107 files, `api/` 97 and `commit/` 72. They are now grouped by job, and `placement`, `clock`, `sources` and `control` are layers.
+Two files are not where their names suggest, since the layers would have a cycle: `coordinator_client` is in `cluster/`, because reads of the commit point
+use it, and `planned_move` is in `control/`, because it uses `membership`.
+
 ## State machines
 
 The coordinator's and the participant's phases were implied by which pointers and flags were set, so only a scripted

@@ -1,7 +1,7 @@
 # Cases that the fixes leave
 
 Many files in [bugs/](bugs) name a case that their fix does not cover. A model compared each with the promises of 37eeff9.
-A case that it reproduced has an "Expected failure" in its file and an entry in the README. One that a later fix covers has
+A case that it reproduced has an "Expected failure" in its file and an entry in the known issues. One that a later fix covers has
 "Fixed since". The rest are below. They were judged from the journal alone, without a run.
 
 ## They break a promise, and have no test
@@ -12,7 +12,7 @@ A case that it reproduced has an "Expected failure" in its file and an entry in 
 | Repeated overloads can exceed `memory_budget`, since queries, repairs, backups and the log hold a whole compressed segment or tail | [overload_exceeds_memory](bugs/overload_exceeds_memory.md) |
 | The lag can grow with a very large plan at a high rate, or with unceasing changes of the settings | [order_table_deltas_stall_node](bugs/order_table_deltas_stall_node.md), [repeated_settings_stall_commit](bugs/repeated_settings_stall_commit.md) |
 
-The remaining cases of orders and sparse sensors belong to the README's entries on those topics,
+The remaining cases of orders and sparse sensors belong to the known issues on those topics,
 whose tests show only some of them.
 
 ## They break none
