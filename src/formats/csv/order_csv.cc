@@ -40,11 +40,17 @@ std::optional<std::size_t> find_quantity_column(const CsvHeader& header) {
                              "menge", "anzahl"});
 }
 
+std::optional<std::size_t> find_status_column(const CsvHeader& header) {
+  return header.find_column({"order_status", "status", "state"});
+}
+
 // Requires `columns` from find_order_columns.
 absl::Status check_repeated_columns(
     const CsvHeader& header, std::map<std::string, std::size_t> columns) {
   if (const auto column = find_quantity_column(header))
     columns["quantity"] = *column;
+  if (const auto column = find_status_column(header))
+    columns["status"] = *column;
   for (const auto& [field, column] : columns) {
     for (std::size_t other = column + 1; other < header.names.size(); ++other) {
       if (header.names[other] != header.names[column]) continue;
@@ -135,10 +141,9 @@ absl::Status check_single_body(const CsvRow& row, const CsvHeader& header,
                         "must be 1; give each body its own row and id");
   }
   static const RE2 kInactiveStatus(
-      "(?i)cancell?ed|deleted|void(ed)?|blocked|(on[ "
+      "(?i)cancel(l?ed)?|deleted|void(ed)?|blocked|(on[ "
       "_-]?)?hold|storniert|gesperrt");
-  if (const auto column =
-          header.find_column({"status", "order_status", "state"});
+  if (const auto column = find_status_column(header);
       column &&
       RE2::FullMatch(std::string(row.get_cell(*column)), kInactiveStatus)) {
     return create_error(

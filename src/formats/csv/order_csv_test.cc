@@ -48,6 +48,8 @@ TEST(OrderCsvTest, ColumnsThatChangeTheMeaningOfARowAreErrors) {
        {std::pair("Order,Seq,Model,Color,Quantity\nW,1,suv,red,25",
                   "(Quantity): \"25\" must be 1"),
         {"id,seq,Qty\nW,1,0", "\"0\" must be 1"},
+        {"id,seq,model,color,status,status\nW,1,suv,red,open,void", "repeats"},
+        {"id,seq,model,color,status\nW,1,suv,red,Cancel", "(status)"},
         {"id,seq,model,color,Status\nW,1,suv,red,Cancelled", "(Status)"},
         {"id,seq,model,Color,Color\nW,1,suv,red,black", "repeats column D"}}) {
     EXPECT_THAT(std::string(parse_order_csv(text).status().message()),
