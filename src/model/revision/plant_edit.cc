@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <utility>
 
 #include "base/compression.h"
@@ -33,6 +34,21 @@ std::string join_plant_file(const PlantFileParts& parts) {
                      fmt::join(parts.sensors, ","));
 }
 
+// A calendar that equals a stored one stays unchanged, and so keeps the offsets
+// and breaks with which it was stored. `definition` is that of `edited`.
+void pin_edited_calendars(const plant::PlantDefinition& definition,
+                          const nlohmann::ordered_json& current,
+                          nlohmann::ordered_json& edited) {
+  const auto stored = current.value("calendars", nlohmann::json());
+  const auto unpinned = edited.value("calendars", nlohmann::json());
+  plant::pin_time_zones(definition, edited);
+  for (std::size_t index = 0; index < unpinned.size(); ++index) {
+    const auto match = std::find(stored.begin(), stored.end(), unpinned[index]);
+    if (match != stored.end())
+      edited["calendars"][index] = current["calendars"][match - stored.begin()];
+  }
+}
+
 }  // namespace
 
 absl::StatusOr<PlantEdit> create_plant_edit(
@@ -45,7 +61,7 @@ absl::StatusOr<PlantEdit> create_plant_edit(
                             read_revised_plant(source));
   const std::string current_text = minify_json(revised.file());
   const PlantFileParts current_parts = split_plant_file(current_text);
-  plant::pin_time_zones(*edited, edited_parts.fields);
+  pin_edited_calendars(*edited, current_parts.fields, edited_parts.fields);
 
   const auto find_declared_lp = [&](ObjectIndex position) {
     const auto lp =
