@@ -51,7 +51,8 @@ def outage(start_module_cluster):
         return response.status == 200 and readings
 
     readings = wait_until(start_gateway)
-    api.cluster.wait_for_commit(readings[-1]["time"])
+    # A resend follows the commit point, and must not fall into the samples' 5 s.
+    api.cluster.wait_for_commit(readings[-1]["time"] + STEP)
     # The first part ends during the fault, which is then resent.
     for part in (readings[11:51], readings[51:]):
         fields = {"source": "plc", "resend_late": True}
