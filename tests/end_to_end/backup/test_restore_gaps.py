@@ -26,6 +26,7 @@ def list_gaps(api):
     warnings = [x for x in status["warnings"] if "restored from a backup" in x]
     for gap, warning in zip(status["restore_gaps"], warnings, strict=True):
         assert f"from {gap['from']} to {gap['to']}" in warning
+        api.cluster.wait_for_commit(parse_time(gap["to"]))
     return [
         (parse_time(gap["from"]), parse_time(gap["to"]))
         for gap in status["restore_gaps"]

@@ -161,15 +161,15 @@ def test_retry_after_a_lost_response_stores_one_what_if(api, browser):
     form = {"horizon": "1h", "replications": "1", "changes": []}
     browser.open_page(f"{api.cluster.url}/#what-if?form={quote(json.dumps(form))}")
     browser.run_script(
-        """window.eval(`{
-            const original = fetch;
-            fetch = async (path, options) => {
-                const response = await original(path, options);
-                if (options.method !== "POST") return response;
-                fetch = original;
-                throw new TypeError("connection reset");
-            };
-        }`)"""
+        """
+        const sendRequest = window.fetch.bind(window);
+        window.fetch = async (path, options) => {
+            const response = await sendRequest(path, options);
+            if (options.method !== "POST") return response;
+            window.fetch = sendRequest;
+            return new Response("", { status: 503 });
+        };
+        """
     )
     browser.click_control("Run")
     browser.wait_for_text(FORM_ERROR, "may have taken effect")
