@@ -9,8 +9,8 @@
 #include "absl/strings/ascii.h"
 #include "absl/strings/escaping.h"
 #include "base/files.h"
-#include "client/blocking_retry.h"
 #include "late_archive/late_block.h"
+#include "node/cluster_operations.h"
 
 namespace twinwarp {
 namespace {
