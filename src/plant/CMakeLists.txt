@@ -22,6 +22,9 @@ twinwarp_add_layer(plant DEPENDS
 
 # Packing fields into vector registers only adds instructions to the handler.
 target_compile_options(twinwarp_plant PRIVATE -fno-tree-slp-vectorize)
+# gnu::flatten does not inline the clones that these passes of GCC 12 create.
+target_compile_options(twinwarp_plant PRIVATE
+  "$<$<CXX_COMPILER_ID:GNU>:-fno-ipa-sra;-fno-ipa-cp;-fno-partial-inlining>")
 
 if(TWINWARP_BUILD_TESTS)
   target_compile_definitions(plant_test PRIVATE
