@@ -18,6 +18,9 @@ void add_sensor_options(CLI::App& command, FeedOptions& options) {
       ->capture_default_str();
   command.add_option("--seed", options.seed,
                      "Seed of the ground truth [the cluster's seed + 1]");
+  command.add_flag(
+      "--real-ids", options.synthetic.has_real_ids,
+      "Readers report external body IDs, as a plant with VINs does");
   command
       .add_option("--slowdown", options.slowdown,
                   "Share by which its stations are slower than modeled")

@@ -113,6 +113,13 @@ std::vector<Reading> SyntheticSensors::run_plant(Time end_time) {
   for (const Reading& reading : transitions)
     ground_truth_->add_reading(reading);
   std::vector<Reading> changes = ground_truth_->run_until(end_time);
+  for (Reading& reading : changes) {
+    if (options_.has_real_ids && definition_->sensors[reading.sensor].kind ==
+                                     plant::SensorKind::kBodyId) {
+      reading.value = Value::from_string(
+          fmt::format("V{}", reading.value.get_string().substr(1)));
+    }
+  }
   changes.insert(changes.end(), transitions.begin(), transitions.end());
   return changes;
 }

@@ -28,6 +28,8 @@ struct SyntheticOptions {
   // range.
   double transition_share = 0.011;
   std::uint64_t seed = 1;
+  // Readers report external tags, as of VINs, instead of generated IDs.
+  bool has_real_ids = false;
 };
 
 // The sensors of a simulated plant. Discrete sensors and range transitions

@@ -6,6 +6,7 @@
 #include "kernel/sequential_engine.h"
 #include "model/plant_version.h"
 #include "plant/changes/changes.h"
+#include "plant/changes/fork_state.h"
 #include "plant/model/plant_model.h"
 #include "simulator/sequential_replay.h"
 
@@ -16,7 +17,8 @@ namespace {
 std::uint64_t compute_expected_digest(SequentialReplay live,
                                       const pb::ScenarioRequest& request,
                                       std::uint64_t seed) {
-  const Snapshot fork = live.compute_snapshot(request.fork_time());
+  Snapshot fork = live.compute_snapshot(request.fork_time());
+  plant::prune_fork(fork);
   const PartitionedModel& live_model = live.get_model();
   const plant::PlantDefinition& definition =
       live_model.get_plant().get_definition();

@@ -100,6 +100,12 @@ void change_estimated_cycle_time(Step& step, const Parameters& parameters,
 
 void apply_parameter_reading(Step& step, const Reading& reading) {
   Parameter parameter = get_parameter(reading.sensor);
+  // See create_departure_readings.
+  if (parameter == Parameter::kFork && reading.sequence > 0) {
+    if (const auto id = PartId::parse_text(reading.value.get_string()))
+      step.append_record(DepartureRecord{*id});
+    return;
+  }
   if (parameter == Parameter::kFork)
     return begin_forecast(step, reading.value.get_number() == 0);
   if (is_retired(parameter)) {

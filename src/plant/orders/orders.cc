@@ -3,7 +3,7 @@
 #include "absl/container/flat_hash_set.h"
 #include "plant/flow/jobs.h"
 #include "plant/orders/evicted_orders.h"
-#include "plant/tracking/tracking_hooks.h"
+#include "plant/tracking/directory.h"
 
 namespace twinwarp::plant {
 namespace {
@@ -243,9 +243,7 @@ void answer_order_query(Step& step, ObjectIndex source, Message message) {
     message.link = kOrderAttributes;
     // A forecast has the locations from the time of its fork.
     if (has_directory(step)) step.send_message(entry->location, 0, message);
-  } else if (departure == nullptr ||
-             (departure->reason != DepartureReason::kShipped &&
-              departure->reason != DepartureReason::kScrapped)) {
+  } else if (departure == nullptr || !completes_order(*departure)) {
     return;
   }
   message.link = kOrderFound;

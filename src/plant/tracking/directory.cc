@@ -227,6 +227,11 @@ bool has_departure_record(const PlantDefinition& plant, const PartId& id) {
          (origin->type == ObjectType::kSource && origin->has_body_id_sensor);
 }
 
+bool completes_order(const DepartureRecord& departure) {
+  return departure.reason == DepartureReason::kShipped ||
+         departure.reason == DepartureReason::kScrapped;
+}
+
 bool is_real_id(const PlantDefinition& plant, const PartId& id) {
   return has_departure_record(plant, id) &&
          (find_origin(plant, id) == nullptr ||

@@ -19,6 +19,9 @@ namespace twinwarp::plant {
 // reader numbers its parts consecutively, which tells when they existed.
 bool has_departure_record(const PlantDefinition& plant, const PartId& id);
 
+// Whether an order for the ID of `departure` counts as started.
+bool completes_order(const DepartureRecord& departure);
+
 // Frees the ID of a sighting that no part will get.
 void cancel_reservation(Step& step, const SightingRecord& sighting);
 

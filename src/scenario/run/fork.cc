@@ -2,15 +2,19 @@
 
 #include "base/check.h"
 #include "base/compression.h"
+#include "base/record_codec.h"
 #include "cluster/version_history.h"
 #include "history/codec.h"
 #include "model/plant_version.h"
+#include "plant/changes/fork_state.h"
 #include "plant/kpi/kpi.h"
 
 namespace twinwarp {
 namespace {
 
 constexpr char kForkFunction[] = "scenario.fork";
+// The argument and the result are arrays of PartId.
+constexpr char kCompletedIdFunction[] = "scenario.completed_ids";
 
 std::string compress_snapshot(const Snapshot& snapshot) {
   return compress_bytes(pack_snapshot(snapshot).SerializeAsString());
@@ -36,7 +40,16 @@ SharedModel migrate_fork_state(const TwinService& twin, LpState& state,
 std::string create_lp_fork(const TwinService& twin, LpState state,
                            const MapArguments& arguments) {
   migrate_fork_state(twin, state, arguments);
+  plant::prune_fork(state.snapshot);
   return compress_snapshot(state.snapshot);
+}
+
+std::string select_lp_completed_ids(const TwinService& twin, LpState state,
+                                    const MapArguments& arguments) {
+  const SharedModel model = migrate_fork_state(twin, state, arguments);
+  return std::string(get_array_bytes(plant::select_completed_ids(
+      model->get_plant().get_definition(), state.snapshot,
+      decode_array<plant::PartId>(arguments.argument))));
 }
 
 std::string count_fork_kpis(const TwinService& twin, LpState state,
@@ -57,6 +70,13 @@ void register_fork_function(TwinService& twin) {
            StateFunction(std::bind_front(create_lp_fork, std::cref(twin)))),
        .caches_results = true});
   twin.register_history_function(
+      kCompletedIdFunction,
+      {.create_mapper =
+           std::bind_front(create_state_mapper, StateSelection(),
+                           StateFunction(std::bind_front(
+                               select_lp_completed_ids, std::cref(twin)))),
+       .caches_results = true});
+  twin.register_history_function(
       kForkKpiFunction,
       {.create_mapper = std::bind_front(
            create_state_mapper, StateSelection(),
@@ -73,6 +93,22 @@ void load_fork(TwinService& twin, Time time, std::vector<LpIndex> lps,
       [done = std::move(done)](absl::StatusOr<HistoryResult> parts) {
         if (!parts.ok()) return done(parts.status());
         done(std::make_shared<const HistoryResult>(*std::move(parts)));
+      });
+}
+
+void load_completed_ids(TwinService& twin, Time time,
+                        const std::vector<plant::PartId>& ids,
+                        Callback<std::vector<plant::PartId>> done) {
+  twin.query_history(
+      {.function = kCompletedIdFunction,
+       .argument = std::string(get_array_bytes(ids)),
+       .from = time,
+       .to = time},
+      [done = std::move(done)](const absl::StatusOr<HistoryResult>& parts) {
+        if (!parts.ok()) return done(parts.status());
+        std::string bytes;
+        for (const auto& part : *parts) bytes += part.at(0);
+        done(decode_array<plant::PartId>(bytes));
       });
 }
 

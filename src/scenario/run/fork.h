@@ -5,11 +5,13 @@
 
 #include "base/status.h"
 #include "kernel/snapshot.h"
+#include "plant/state/part_id.h"
 #include "twin/twin_service.h"
 
 namespace twinwarp {
 
-// The committed state of some LPs at one time, compressed.
+// The committed state of some LPs at one time, after plant::prune_fork,
+// compressed.
 using Fork = std::shared_ptr<const HistoryResult>;
 
 // The history function for the encoded KpiTotals of a fork, which are
@@ -23,6 +25,11 @@ void register_fork_function(TwinService& twin);
 // Fails as TwinService::query_history does. Empty `lps` means all LPs.
 void load_fork(TwinService& twin, Time time, std::vector<LpIndex> lps,
                Callback<Fork> done);
+
+// Applies plant::select_completed_ids to the whole plant. Fails like load_fork.
+void load_completed_ids(TwinService& twin, Time time,
+                        const std::vector<plant::PartId>& ids,
+                        Callback<std::vector<plant::PartId>> done);
 
 Fork compress_fork(const Snapshot& snapshot);
 Snapshot decompress_fork(const Fork& fork);

@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "base/lifetime.h"
+#include "plant/changes/fork_state.h"
 #include "scenario/inventory.pb.h"
 #include "scenario/request.h"
 #include "scenario/run/forecast_recorders.h"
@@ -362,19 +363,41 @@ void RunHost::continue_start(Run& run,
     };
   }
   run.inputs = inputs;
-  if (has_changes(request)) return check_changes(run);
+  if (has_changes(request)) return check_changes(run, inputs);
   start_checked_run(run);
 }
 
 // An earlier release may have validated the request.
-void RunHost::check_changes(Run& run) {
+void RunHost::check_changes(Run& run,
+                            const std::shared_ptr<RunInputs>& inputs) {
   const auto status = std::make_shared<absl::Status>();
+  const auto ordered_ids = std::make_shared<std::vector<plant::PartId>>();
   context_.executor.submit_task(
-      {[status, inputs = run.inputs] { *status = inputs->check_changes(); },
-       run.lifetime.guard_callback([this, &run, status] {
-         if (status->ok()) return start_checked_run(run);
+      {[status, ordered_ids, inputs] {
+         *status = inputs->check_changes();
+         if (!status->ok()) return;
+         *ordered_ids = plant::list_ordered_ids(inputs->model.get_definition(),
+                                                inputs->list_changes());
+       },
+       run.lifetime.guard_callback([this, &run, status, ordered_ids, inputs] {
+         if (status->ok()) return look_up_orders(run, inputs, *ordered_ids);
          reject_run(run, pb::REQUEST_INVALID, std::string(status->message()));
        })});
+}
+
+void RunHost::look_up_orders(Run& run, const std::shared_ptr<RunInputs>& inputs,
+                             const std::vector<plant::PartId>& ordered_ids) {
+  if (ordered_ids.empty()) return start_checked_run(run);
+  load_completed_ids(
+      context_.twin, inputs->request.fork_time(), ordered_ids,
+      run.lifetime.guard_callback(
+          [this, &run, inputs](absl::StatusOr<std::vector<plant::PartId>> ids) {
+            if (!ids.ok())
+              return fail_run(run, ids.status(),
+                              context_.twin.get_node_index());
+            inputs->completed_ids = *std::move(ids);
+            start_checked_run(run);
+          }));
 }
 
 void RunHost::start_checked_run(Run& run) {

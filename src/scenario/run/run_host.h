@@ -48,7 +48,9 @@ class RunHost {
   void handle_link_failure(NodeIndex peer);
   void start_run(Run& run, pb::RunSpecification specification);
   void continue_start(Run& run, const absl::StatusOr<SharedModel>& model);
-  void check_changes(Run& run);
+  void check_changes(Run& run, const std::shared_ptr<RunInputs>& inputs);
+  void look_up_orders(Run& run, const std::shared_ptr<RunInputs>& inputs,
+                      const std::vector<plant::PartId>& ordered_ids);
   void start_checked_run(Run& run);
   std::unique_ptr<RunDriver> start_driver(Run& run);
   BaselineOptions select_baseline_options(Run& run);

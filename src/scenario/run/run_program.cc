@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "plant/changes/changes.h"
+#include "plant/changes/fork_state.h"
 #include "plant/definition/parameters.h"
 #include "scenario/request.h"
 
@@ -46,7 +47,10 @@ absl::Status RunInputs::check_changes() const {
 
 std::vector<Reading> RunInputs::list_changes() const {
   TWINWARP_CHECK(check_changes().ok());
-  return *changes_;
+  std::vector<Reading> changes = plant::create_departure_readings(
+      model.get_definition(), completed_ids, request.fork_time());
+  changes.insert(changes.end(), changes_->begin(), changes_->end());
+  return changes;
 }
 
 absl::StatusOr<std::vector<Reading>> RunInputs::convert_changes() const {

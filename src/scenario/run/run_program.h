@@ -46,6 +46,8 @@ struct RunInputs {
   std::vector<Time> sample_times;
   // Empty unless the request edits the plant.
   std::function<void(Snapshot&)> migrate_fork;
+  // The result of load_completed_ids for the orders of list_changes.
+  std::vector<plant::PartId> completed_ids;
 
  private:
   absl::StatusOr<std::vector<Reading>> convert_changes() const;

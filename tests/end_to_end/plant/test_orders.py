@@ -125,6 +125,27 @@ def test_what_ifs_build_the_orders_and_can_change_them(api, tmp_path):
     assert api.get_json("/v1/orders")["orders"][0]["id"] == "V0"
 
 
+@pytest.mark.idle_cores
+def test_what_if_does_not_rebuild_a_shipped_body(start_cluster):
+    objects = [
+        {"name": "in", "type": "source", "lp": 0, "next": ["weld"]},
+        PLANT["objects"][2] | {"lp": 1, "cycle_time": "100ms"},
+        {"name": "out", "type": "sink", "lp": 2},
+    ]
+    objects[1]["variant_cycle_times"] = {"suv": "800ms"}
+    api = ApiClient(start_cluster(plant=PLANT | {"objects": objects}))
+    read_time = api.cluster.get_commit_point() + 3 * SECOND
+    assert api.post_readings([create_reading("in.id", read_time, "V0")]).status == 200
+    api.cluster.wait_for_commit(read_time + SECOND)
+
+    def count_jobs(order):
+        request = {"at": "now", "horizon": "2050ms", "changes": [{"orders": [order]}]}
+        return get_job_count(run_scenario(api, **request))
+
+    shipped_order, new_order = create_orders(2)
+    assert count_jobs(shipped_order) - count_jobs(new_order) == 7
+
+
 def test_csv_command_and_python_client(api, tmp_path):
     table = "Plan\r\nSeq;VIN;Model;Colour\r\n1.001;A;SUV;Red\r\n1.002;B;sedan;white\r\n"
     commit_orders(api, table.encode(), headers={"Content-Type": "text/csv"})
