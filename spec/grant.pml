@@ -1,6 +1,6 @@
 /*
  * Commit by grants, within one epoch. It follows src/commit/grant_{issuer,table},
- * src/twin/event_links.cc and Epoch::update_grant.
+ * src/twin/event_links.cc and PrimaryRuntime::update_grant.
  *
  * History and batches are as in commit.pml. A reading at instant 1 or 2 may send
  * an event to the other primary, which may answer once. Any message may take any

@@ -70,7 +70,7 @@ void Participant::register_handlers() {
       [this](Peer, pb::Directive& directive) { receive_directive(directive); });
   messenger.register_receiver<pb::ClockUpdate>(
       [this](Peer, pb::ClockUpdate& update) {
-        const Epoch* epoch = find_epoch(update.epoch());
+        const EpochSession* epoch = find_epoch(update.epoch());
         if (epoch == nullptr) return;
         state_.clock.record_update(update.now());
         for (const NodeIndex child : epoch->get_children())
@@ -78,27 +78,27 @@ void Participant::register_handlers() {
       });
   messenger.register_receiver<pb::Report>(
       [this](Peer peer, pb::Report& report) {
-        if (Epoch* epoch = find_epoch(report.epoch())) {
+        if (EpochSession* epoch = find_epoch(report.epoch())) {
           epoch->handle_report(peer.index, report);
         }
       });
   messenger.register_receiver<pb::CommitPoint>(
       [this](Peer, pb::CommitPoint& point) {
-        if (Epoch* epoch = find_epoch(point.epoch())) {
-          epoch->record_commit(point.time());
+        if (EpochSession* epoch = find_epoch(point.epoch())) {
+          epoch->get_runtime().record_commit(point.time());
         }
       });
   messenger.register_receiver<pb::EventBatch>(
       [this](Peer peer, pb::EventBatch& batch) {
-        if (Epoch* epoch = find_epoch(batch.epoch())) {
-          epoch->handle_batch(peer.index, batch);
+        if (EpochSession* epoch = find_epoch(batch.epoch())) {
+          epoch->get_runtime().handle_batch(peer.index, batch);
         }
       });
   messenger.register_receiver<pb::EventAcknowledgement>(
       [this](Peer peer, pb::EventAcknowledgement& acknowledgement) {
-        if (Epoch* epoch = find_epoch(acknowledgement.epoch())) {
-          epoch->handle_acknowledgement(peer.index,
-                                        acknowledgement.batch_count());
+        if (EpochSession* epoch = find_epoch(acknowledgement.epoch())) {
+          epoch->get_runtime().handle_acknowledgement(
+              peer.index, acknowledgement.batch_count());
         }
       });
   messenger.add_failure_listener([this](NodeIndex peer) {
@@ -113,16 +113,16 @@ void Participant::register_handlers() {
           return reply(absl::FailedPreconditionError(fmt::format(
               "epoch={} of the request has ended", request.epoch())));
         }
-        epoch_->admit_readings(request, std::move(reply));
+        epoch_->get_runtime().admit_readings(request, std::move(reply));
       });
   messenger.register_service<pb::SwitchDirective, pb::SwitchReport>(
       [this](Peer, pb::SwitchDirective& directive,
              const Callback<pb::SwitchReport>& reply) {
-        Epoch* const epoch = find_epoch(directive.epoch());
+        EpochSession* const epoch = find_epoch(directive.epoch());
         if (epoch == nullptr || !epoch->is_active())
           return reply(pb::SwitchReport());
         const pb::SwitchReport report =
-            epoch->handle_switch_directive(directive);
+            epoch->get_runtime().handle_switch_directive(directive);
         if (!report.is_loaded()) return reply(report);
         context_.storage.write({}, [reply, report] { reply(report); });
       });
@@ -135,7 +135,7 @@ void Participant::register_handlers() {
           if (!is_active()) {
             return reply(absl::UnavailableError(describe_inactivity()));
           }
-          reply(epoch_->read_state(object));
+          reply(epoch_->get_runtime().read_state(object));
         });
       });
   messenger.register_service<pb::PingRequest, pb::PingReply>(
@@ -161,7 +161,7 @@ void Participant::register_handlers() {
       });
 }
 
-Epoch* Participant::find_epoch(std::uint64_t number) const {
+EpochSession* Participant::find_epoch(std::uint64_t number) const {
   return epoch_ && epoch_->get_number() == number ? epoch_.get() : nullptr;
 }
 
@@ -184,7 +184,7 @@ void Participant::handle_directive(pb::Directive& directive) {
   std::optional<Duration> max_age;
   if (directive.has_compressed_recover()) {
     if (!start_epoch(directive)) return;
-  } else if (Epoch* epoch = find_epoch(directive.epoch())) {
+  } else if (EpochSession* epoch = find_epoch(directive.epoch())) {
     if (!epoch->is_next_wave(directive.wave())) return;
     if (const Duration delay = epoch->get_max_delay(directive.wave());
         !directive.is_now_behind() &&
@@ -232,8 +232,8 @@ bool Participant::start_epoch(const pb::Directive& compressed) {
       context_.learn_address(member);
     }
   }
-  epoch_ = std::make_unique<Epoch>(context_, state_, std::move(directive),
-                                   compressed, statistics_);
+  epoch_ = std::make_unique<EpochSession>(
+      context_, state_, std::move(directive), compressed, statistics_);
   return true;
 }
 

@@ -6,7 +6,7 @@
 
 #include "membership/peer_connector.h"
 #include "replication/replica_server.h"
-#include "twin/epoch.h"
+#include "twin/epoch_session.h"
 
 namespace twinwarp {
 
@@ -26,7 +26,7 @@ class Participant {
  private:
   void register_handlers();
   // Returns null unless this node is in the epoch `number`.
-  Epoch* find_epoch(std::uint64_t number) const;
+  EpochSession* find_epoch(std::uint64_t number) const;
   void receive_directive(pb::Directive& directive);
   void handle_directive(pb::Directive& directive);
   bool start_epoch(const pb::Directive& compressed);
@@ -41,7 +41,7 @@ class Participant {
   ReplicaServer replica_server_;
   PeerConnector connector_{context_};
   NodeStatistics statistics_;
-  std::unique_ptr<Epoch> epoch_;
+  std::unique_ptr<EpochSession> epoch_;
   // Applies once epoch_ is activated.
   pb::DiskOwnerTable next_disk_owners_;
   std::vector<pb::Directive> deferred_directives_;

@@ -12,7 +12,8 @@ namespace twinwarp {
 
 // One node's progress through one epoch: the recovery of its LPs, and then the
 // waves that it has received and reported. Performs no I/O and reads no clock:
-// each `now` is a monotonic time, and Epoch carries out the returned actions.
+// each `now` is a monotonic time, and EpochSession carries out the returned
+// actions.
 class ParticipantMachine {
  public:
   enum class Phase { kRecovering, kFailed, kRecovered, kActive };

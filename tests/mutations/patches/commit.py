@@ -155,13 +155,13 @@ MUTATIONS = [
     ),
     Mutation(
         "grant_before_acknowledgement",
-        "twin/epoch.cc",
+        "twin/primary_runtime.cc",
         "links_.get_unacknowledged_time(),",
         "MUTANT ? kMaxTime : ORIGINAL",
     ),
     Mutation(
         "grant_before_durable",
-        "twin/epoch.cc",
+        "twin/primary_runtime.cc",
         "writer.get_undurable_time(),",
         "MUTANT ? kMaxTime : ORIGINAL",
     ),

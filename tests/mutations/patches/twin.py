@@ -42,7 +42,7 @@ MUTATIONS = [
     ),
     Mutation(
         "report_before_history_is_durable",
-        "twin/epoch.cc",
+        "twin/primary_runtime.cc",
         "reported_time_ = std::max(reported_time_, gvt.minimum_time);",
         "if (!MUTANT) ORIGINAL",
     ),

@@ -1,0 +1,166 @@
+#include "twin/epoch_session.h"
+
+#include <utility>
+
+#include "replication/disk_health.h"
+
+namespace twinwarp {
+
+EpochSession::EpochSession(const NodeContext& context, NodeState& state,
+                           pb::Directive recover,
+                           const pb::Directive& compressed,
+                           NodeStatistics& statistics)
+    : context_(context),
+      state_(state),
+      recover_(std::move(recover)),
+      statistics_(statistics),
+      machine_(recover_.commit_time(), context.clock.get_monotonic_time()),
+      monitor_(context, get_configuration()),
+      tree_(context, get_configuration()),
+      recovery_client_(context, recover_, monitor_) {
+  watch_partners();
+  tree_.forward_directive(compressed);
+  start_recovery();
+}
+
+Duration EpochSession::get_max_delay(const pb::Directive::Wave& wave) const {
+  return machine_.get_max_delay(wave, context_.clock.get_monotonic_time());
+}
+
+void EpochSession::handle_directive(const pb::Directive& directive) {
+  tree_.forward_directive(directive);
+  const pb::Directive::Wave& wave = directive.wave();
+  const Time arrival_time = context_.clock.get_monotonic_time();
+  const auto actions = machine_.receive_wave(directive, arrival_time);
+  if (actions.confirms_report) {
+    monitor_.record_reply(get_parent());
+    state_.view.round_time = arrival_time;
+  }
+  if (actions.starts_commit_attempt) {
+    context_.backoff.record_attempt(recover_.commit_time());
+  }
+  if (const Time now = context_.get_running_time();
+      wave.has_lost_messages() && now >= next_probe_time_) {
+    next_probe_time_ = now + context_.get_failure_timeout();
+    monitor_.probe_links();
+  }
+  ClusterView& view = state_.view;
+  view.received_wave = {get_number(), wave.number()};
+  if (wave.confirmed_number() > 0) {
+    view.confirmed_wave = {get_number(), wave.confirmed_number()};
+  }
+  view.record_released_sources(directive,
+                               recover_.recover().previous().epoch());
+  state_.replicas.record_commit_time(directive.commit_time());
+  context_.backoff.record_commit(directive.commit_time());
+  if (actions.activates_epoch) {
+    view.configuration = get_configuration();
+    view.parent = get_parent();
+    context_.versions.record_settings(view.configuration.settings());
+  }
+  view.record_commit(get_number(), directive.commit_time());
+  // The maintainer counts the missing segments by the epoch's retention, so
+  // this follows record_settings.
+  runtime_->handle_wave(directive);
+}
+
+void EpochSession::handle_report(NodeIndex child, const pb::Report& report) {
+  monitor_.record_reply(child);
+  tree_.add_report(child, report);
+}
+
+void EpochSession::tick() {
+  for (const NodeIndex primary :
+       std::exchange(state_.view.unreachable_primaries, {})) {
+    monitor_.probe_peer(primary);
+  }
+  // Overload delays writes on a disk that works.
+  const Duration max_write_delay =
+      context_.get_call_timeout() * (state_.view.flow ? 4 : 1);
+  monitor_.tick(is_disk_full(context_.storage.get_space()) ||
+                state_.replicas.get_write_delay() > max_write_delay);
+  if (!is_active()) return;
+  bulk_lanes_.tick(state_.view.flow.has_value());
+  runtime_->tick();
+}
+
+bool EpochSession::run_slice() {
+  if (!is_active()) return false;
+  const bool has_work = runtime_->run_slice();
+  // A wave is reported after a slice, which usually finishes its work.
+  while (const auto wave = machine_.take_unreported_wave()) {
+    runtime_->report_wave(*wave, [this](pb::Report report) {
+      tree_.add_own_report(std::move(report));
+    });
+  }
+  runtime_->update_grant(!has_work);
+  return has_work;
+}
+
+void EpochSession::watch_partners() {
+  monitor_.watch_neighbor(get_parent());
+  for (const NodeIndex child : tree_.get_position().children) {
+    monitor_.watch_neighbor(child);
+  }
+  for (const LpIndex lp :
+       list_primary_lps(get_configuration(), context_.get_index())) {
+    for (const NodeIndex node : get_replicas(get_configuration(), lp)) {
+      monitor_.watch_peer(node);
+    }
+  }
+}
+
+void EpochSession::start_recovery() {
+  if (const absl::Status status =
+          check_commit_time(recover_.commit_time(), context_.get_index(),
+                            state_.replicas.get_commit_time());
+      !status.ok()) {
+    return finish_lp_recovery(status);
+  }
+  if (const absl::Status status =
+          context_.versions.record_switches(recover_.recover().switches());
+      !status.ok()) {
+    return finish_lp_recovery(status);
+  }
+  state_.view.record_commit(recover_.recover().previous().epoch(),
+                            recover_.commit_time());
+  for (const LpIndex lp :
+       list_primary_lps(get_configuration(), context_.get_index())) {
+    machine_.start_recovery_step();
+    recoveries_.emplace_back(
+        recovery_client_, lp,
+        std::bind_front(&EpochSession::restore_recovered_lp, this, lp));
+  }
+  finish_lp_recovery(absl::OkStatus());
+}
+
+// Restoring hundreds of LPs in one step would look like a failure to the peers.
+void EpochSession::restore_recovered_lp(LpIndex lp,
+                                        const RecoveryOutcome& outcome) {
+  if (outcome.status.ok()) {
+    const Segment& tail = state_.replicas.find_replica(lp)->tail;
+    TWINWARP_CHECK(tail.version ==
+                   find_version(context_.genesis, recover_.commit_time() + 1));
+    snapshots_.push_back(restore_snapshot(tail, recover_.commit_time()));
+  }
+  for (const NodeIndex node : outcome.awaited_nodes) {
+    add_awaited_node(node, recovery_report_);
+  }
+  finish_lp_recovery(outcome.status);
+}
+
+void EpochSession::finish_lp_recovery(const absl::Status& status) {
+  if (!status.ok() && recovery_report_.problems_size() < kMaxProblemCount) {
+    recovery_report_.add_problems(std::string(status.message()));
+  }
+  if (!machine_.finish_recovery_step(status.ok())) return;
+  if (machine_.get_phase() == ParticipantMachine::Phase::kRecovered) {
+    Snapshot snapshot = merge_snapshots(std::move(snapshots_));
+    snapshot.time = recover_.commit_time();
+    runtime_.emplace(context_, state_, get_configuration(), monitor_,
+                     std::move(snapshot), statistics_);
+  }
+  tree_.add_own_report(std::move(recovery_report_));
+}
+
+}  // namespace twinwarp

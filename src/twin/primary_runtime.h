@@ -1,0 +1,89 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <optional>
+
+#include "cluster/revision.pb.h"
+#include "ingest/primary_admission.h"
+#include "membership/load_meter.h"
+#include "membership/peer_monitor.h"
+#include "replication/history_maintainer.h"
+#include "replication/log_writer.h"
+#include "twin/live_timeline.h"
+#include "twin/node_state.h"
+#include "twin/participant_machine.h"
+#include "twin/twin_service.h"
+
+namespace twinwarp {
+
+// Runs the LPs of which this node is the primary: from the first wave on, it
+// admits their readings, simulates them, logs their history and grants time.
+class PrimaryRuntime {
+ public:
+  // Builds the engine from `snapshot`. `configuration` and `monitor` must
+  // outlive the runtime. `statistics` accumulates.
+  PrimaryRuntime(const NodeContext& context, NodeState& state,
+                 const pb::Configuration& configuration, PeerMonitor& monitor,
+                 Snapshot snapshot, NodeStatistics& statistics);
+
+  bool is_active() const { return active_.has_value(); }
+  // The first wave activates the runtime.
+  void handle_wave(const pb::Directive& directive);
+  void handle_batch(NodeIndex sender, const pb::EventBatch& batch);
+  void handle_acknowledgement(NodeIndex sender, std::uint64_t batch_count) {
+    links_.record_acknowledgement(sender, batch_count);
+  }
+  // Fails the requests in progress.
+  void abort_requests();
+
+  // These require is_active().
+  void record_commit(Time time) { active_->admission.record_commit(time); }
+  void admit_readings(const pb::AdmitRequest& request,
+                      Callback<pb::AdmitReply> reply);
+  absl::StatusOr<pb::SpeculativeReply> read_state(ObjectIndex object);
+  pb::SwitchReport handle_switch_directive(
+      const pb::SwitchDirective& directive);
+  void tick();
+  // Returns whether work remains.
+  bool run_slice();
+  // Calls `send_report` once the reported history is durable.
+  void report_wave(const ParticipantMachine::Wave& wave,
+                   std::function<void(pb::Report)> send_report);
+  void update_grant(bool is_engine_idle);
+
+ private:
+  // What exists once the runtime is activated.
+  struct Active {
+    explicit Active(PrimaryRuntime& runtime);
+
+    LogWriter writer;
+    GrantIssuer grants;
+    PrimaryAdmission admission;
+    HistoryMaintainer maintainer;
+    LoadMeter load;
+  };
+
+  void add_warnings(pb::Report& report) const;
+  void update_statistics();
+
+  const NodeContext& context_;
+  NodeState& state_;
+  const pb::Configuration& configuration_;
+  PeerMonitor& monitor_;
+  NodeStatistics& statistics_;
+  const NodeStatistics initial_statistics_;
+  const bool has_lps_;
+  EventLinks links_;
+  LiveTimeline timeline_;
+  std::optional<Active> active_;
+  // The latest time that was reported.
+  Time reported_time_ = kMinTime;
+  // Readings were written since the last slice that finished its work.
+  bool has_new_readings_ = false;
+  // Of the last pb::SwitchDirective.
+  std::uint64_t switch_round_ = 0;
+  bool is_history_complete_ = false;
+};
+
+}  // namespace twinwarp
