@@ -172,6 +172,9 @@ pb::ControlState create_control_state(const ClusterConfig& config,
     }
   }
   place_lps({}, drained_nodes, archive.lp_count, replica_count, configuration);
+  // The restored epoch has no log records, so its recovery needs no witness.
+  for (pb::LpPlacement& placement : *configuration.mutable_lps())
+    placement.clear_witnesses();
   return state;
 }
 

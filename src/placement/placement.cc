@@ -84,6 +84,23 @@ void assign_primaries(std::vector<ReplicaGroup>& groups) {
   }
 }
 
+// Completes next.lps, given their homes.
+void place_on_ring(const std::vector<NodeIndex>& active,
+                   std::uint32_t replica_count, pb::Configuration& next) {
+  for (int lp = 0; lp < next.lps_size(); ++lp) {
+    pb::LpPlacement& placement = *next.mutable_lps(lp);
+    const std::size_t first =
+        std::ranges::lower_bound(active, placement.home()) - active.begin();
+    for (std::size_t offset = 0; offset < replica_count; ++offset) {
+      placement.add_replicas(active[(first + offset) % active.size()]);
+    }
+    // Two successors share the simulation work of an absent home node.
+    if (placement.replicas(0) != placement.home() && lp % 2 == 1) {
+      placement.mutable_replicas()->SwapElements(0, 1);
+    }
+  }
+}
+
 // Completes next.lps, given their homes. The home backups ignore evictions, so
 // a node that returns gets the LPs whose history it has.
 void place_in_zones(const pb::Configuration& previous,
@@ -182,6 +199,15 @@ bool is_participant(const pb::Configuration& configuration, NodeIndex node) {
   return member != nullptr && member->state() != pb::Member::EVICTED;
 }
 
+std::vector<NodeIndex> list_log_members(const pb::Configuration& configuration,
+                                        LpIndex lp) {
+  const pb::LpPlacement& placement = configuration.lps(static_cast<int>(lp));
+  std::vector<NodeIndex> members(placement.replicas().begin(),
+                                 placement.replicas().end());
+  std::ranges::copy(placement.witnesses(), std::back_inserter(members));
+  return members;
+}
+
 bool is_replica(const pb::Configuration& configuration, LpIndex lp,
                 NodeIndex node) {
   if (configuration.lps().empty()) return false;
@@ -229,24 +255,15 @@ void place_lps(const pb::Configuration& previous,
   TWINWARP_CHECK(active.size() >= replica_count && next.lps().empty());
   const std::vector<NodeIndex> homes =
       assign_homes(previous, candidates, lp_count);
-  if (!create_zone_map(next).empty()) {
-    for (const NodeIndex home : homes) next.add_lps()->set_home(home);
-    return place_in_zones(previous, candidates, active, replica_count, next);
+  for (const NodeIndex home : homes) next.add_lps()->set_home(home);
+  if (create_zone_map(next).empty()) {
+    place_on_ring(active, replica_count, next);
+  } else {
+    place_in_zones(previous, candidates, active, replica_count, next);
   }
-  for (LpIndex lp = 0; lp < lp_count; ++lp) {
-    pb::LpPlacement& placement = *next.add_lps();
-    placement.set_home(homes[lp]);
-    const std::size_t first =
-        std::lower_bound(active.begin(), active.end(), homes[lp]) -
-        active.begin();
-    for (std::size_t offset = 0; offset < replica_count; ++offset) {
-      placement.add_replicas(active[(first + offset) % active.size()]);
-    }
-    // Two successors share the simulation work of an absent home node.
-    if (placement.replicas(0) != homes[lp] && lp % 2 == 1) {
-      placement.mutable_replicas()->SwapElements(0, 1);
-    }
-  }
+  const PlacementPolicy policy(next, active, replica_count);
+  for (pb::LpPlacement& placement : *next.mutable_lps())
+    policy.select_witnesses(placement);
 }
 
 std::vector<NodeIndex> list_ring_neighbors(

@@ -28,6 +28,9 @@ inline NodeIndex get_primary(const pb::Configuration& configuration,
                              LpIndex lp) {
   return get_replicas(configuration, lp)[0];
 }
+// The replicas, followed by the witnesses.
+std::vector<NodeIndex> list_log_members(const pb::Configuration& configuration,
+                                        LpIndex lp);
 bool is_replica(const pb::Configuration& configuration, LpIndex lp,
                 NodeIndex node);
 std::vector<LpIndex> list_primary_lps(const pb::Configuration& configuration,
@@ -41,6 +44,7 @@ std::vector<LpIndex> list_replica_lps(const pb::Configuration& configuration,
 // nodes from its home onward, so a node has few replica partners and a failure
 // moves only the LPs that it affects. The control nodes of a large cluster get
 // no LPs of a large plant. With zones, PlacementPolicy selects the replicas.
+// The next two active nodes whose zones allow it are the witnesses.
 // Requires: at least `replica_count` active members.
 void place_lps(const pb::Configuration& previous,
                const std::set<NodeIndex>& drained_nodes, LpIndex lp_count,

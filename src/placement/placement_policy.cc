@@ -54,6 +54,21 @@ void PlacementPolicy::select_replicas(std::size_t zone_limit,
   }
 }
 
+void PlacementPolicy::select_witnesses(pb::LpPlacement& placement) const {
+  std::vector<NodeIndex> members(placement.replicas().begin(),
+                                 placement.replicas().end());
+  const std::size_t first = find_ring_index(placement.home());
+  for (std::size_t offset = 0;
+       offset < ring_.size() && members.size() < 2 * replica_count_ - 1;
+       ++offset) {
+    const NodeIndex node = ring_[(first + offset) % ring_.size()];
+    if (!can_place_node(members, members.size(), node, kMaxFaultCount))
+      continue;
+    members.push_back(node);
+    placement.add_witnesses(node);
+  }
+}
+
 bool PlacementPolicy::can_place_node(std::span<const NodeIndex> nodes,
                                      std::size_t index, NodeIndex node,
                                      std::size_t zone_limit) const {

@@ -36,6 +36,10 @@ class PlacementPolicy {
   // zone has a node.
   void select_replicas(std::size_t zone_limit, std::span<ReplicaGroup> groups);
 
+  // Adds one witness fewer than there are replicas, as far as that leaves at
+  // most kMaxFaultCount members of the log in their zones.
+  void select_witnesses(pb::LpPlacement& placement) const;
+
  private:
   struct Node {
     // The first member of its zone.

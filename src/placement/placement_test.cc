@@ -40,6 +40,15 @@ TEST(PlacementTest, BalancesPrimariesAndReplicas) {
   }
 }
 
+TEST(PlacementTest, TheNextTwoActiveNodesAreWitnesses) {
+  EXPECT_THAT(list_log_members(create_configuration(8), 0),
+              testing::ElementsAre(0, 1, 2, 3, 4));
+  EXPECT_THAT(list_log_members(create_configuration(8, {}, {1}), 0),
+              testing::ElementsAre(0, 2, 3, 4, 5));
+  EXPECT_THAT(list_log_members(create_configuration(5, {}, {1, 3}), 0),
+              testing::ElementsAre(0, 2, 4));
+}
+
 TEST(PlacementTest, ControlNodesOfALargeClusterHoldNoLpsOfALargePlant) {
   const pb::Configuration configuration =
       create_configuration(80, {}, {}, 4500);

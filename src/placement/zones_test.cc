@@ -80,6 +80,21 @@ int count_moved_replicas(const pb::Configuration& before,
   return count;
 }
 
+TEST(ZonesTest, NoZoneHasAQuorumOfALog) {
+  for (const auto& [layout, member_count] :
+       {std::pair("aaabbbccc", 5), {"aaaabbbb ", 4}, {"aabbc", 4}}) {
+    const pb::Configuration configuration = place_layout(layout);
+    for (LpIndex lp = 0; lp < 400; ++lp) {
+      const std::vector<NodeIndex> members =
+          list_log_members(configuration, lp);
+      EXPECT_EQ(std::set(members.begin(), members.end()).size(), member_count);
+      std::map<char, int> counts;
+      for (const NodeIndex node : members)
+        EXPECT_LE(++counts[layout[node]], 2) << "layout=" << layout;
+    }
+  }
+}
+
 TEST(ZonesTest, NoZoneGetsThreeVotersIfTheLayoutAllowsIt) {
   EXPECT_THAT(choose_voters(parse_zones("aaabbbccc")),
               ElementsAre(0, 1, 3, 4, 6));
