@@ -91,7 +91,7 @@ def test_second_holder_is_admitted_without_a_watermark(start_cluster, is_restart
         return b"short of memory_budget" in send_reading(b"non-holder").body
 
     wait_until(is_memory_exhausted)
-    assert any(send_reading(b"second").status == 200 for _ in range(3))
+    assert send_reading(b"second").status == 200
     assert is_memory_exhausted()
 
 
