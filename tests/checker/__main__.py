@@ -23,6 +23,7 @@ from checker.promises import check_record
 from checker.workload import ACTIVITIES, Workload
 from harness.deployment import Deployment, add_deployment_options, open_deployment
 from harness.faults import PROCESS_FAULTS
+from harness.stall_faults import STALL_FAULTS
 
 _DISK_SIZE_BYTES = 4 << 30
 
@@ -37,7 +38,7 @@ def parse_options() -> argparse.Namespace:
         nargs="*",
         choices=ALL_FAULTS,
         default=list(PROCESS_FAULTS),
-        help="each is injected at least once; all but the default ones need root",
+        help="each is injected at least once; network and disk faults need root",
     )
     parser.add_argument(
         "--upgrade-from", type=Path, help="starts with this program; needs root"
@@ -69,7 +70,9 @@ def record_run(
 
 
 def record_and_check(options: argparse.Namespace) -> dict[str, Any]:
-    needs_devices = options.upgrade_from or set(options.faults) - set(PROCESS_FAULTS)
+    needs_devices = options.upgrade_from or (
+        set(options.faults) - PROCESS_FAULTS.keys() - STALL_FAULTS.keys()
+    )
     disk_size_bytes = _DISK_SIZE_BYTES if needs_devices else None
     with open_deployment(options, disk_size_bytes) as deployment:
         with contextlib.ExitStack() as stack:

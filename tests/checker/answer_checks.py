@@ -162,8 +162,8 @@ def check_capacities(record: Record, history: History) -> Iterator[str]:
     """Covers the current model. A sink has no limit; an assembly adds components."""
     for _, time, exchange in list_object_answers(record):
         state = exchange.response["state"]
-        # With a target, `capacity` is the part count. No client lowers one live.
-        capacity = state.get("target_capacity", state["parameters"].get("capacity", 1))
+        # With a `target_capacity`, this is the part count; see check_admissions.
+        capacity = state["parameters"].get("capacity", 1)
         if time <= history.replay_start_time or state["type"] in ("assembly", "sink"):
             continue
         if state["part_count"] > capacity:

@@ -138,7 +138,8 @@ def check_statuses(
         if exchange.method == "POST":
             expected.add(422 if exchange.path == "/v1/readings" else 429)
         elif _get_requested_time(exchange) is not None:
-            expected.add(409)
+            # See check_retention.
+            expected |= {409, 410}
         if exchange.status == 404 and _may_lack_object(exchange, revisions, reports):
             continue
         if exchange.status not in expected:

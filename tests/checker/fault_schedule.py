@@ -6,11 +6,14 @@ import re
 import time
 
 from checker.record import Recorder
-from harness.compound_faults import COMPOUND_FAULTS
+from harness.compound_faults import COMPOUND_FAULTS, wait_for_progress
 from harness.faults import FAULTS, WHOLE_CLUSTER_FAULTS, select_victims, select_zone
 from harness.faulty_cluster import FaultyCluster
+from harness.stall_faults import STALL_FAULTS
 
-ALL_FAULTS = FAULTS | COMPOUND_FAULTS
+ALL_FAULTS = FAULTS | COMPOUND_FAULTS | STALL_FAULTS
+# G10 and N1: commit must resume while these last, on two nodes or a whole zone.
+_OUTAGE_FAULTS = {"kill", "pause", "wipe", "old-disk", "damage", "partition"}
 
 
 class HistoryLostError(Exception):
@@ -67,6 +70,9 @@ def _run_trial(
             stack.enter_context(ALL_FAULTS[name](cluster, nodes))
             time.sleep(generator.choice([0, generator.uniform(0, 1.5)]))
         time.sleep(generator.uniform(0.2, 3))
+        if all(name in _OUTAGE_FAULTS for name, _ in steps):
+            victims = {node for _, nodes in steps for node in nodes}
+            wait_for_progress(cluster, min(set(cluster.indices) - victims))
     try:
         # Later faults so strike the catch-up of a cluster with an initial_downtime.
         cluster.wait_until_repaired(awaits_catch_up=False)

@@ -20,8 +20,10 @@ class History:
         # The checker's own readings, after `begin_time`.
         self.values: dict[Identity, Any] = {}
         self.reading_count = 0
-        # Orders, and the records of lost holds.
+        # Orders, live changes, and the records of lost holds.
         self.generated_count = 0
+        # (time, value) of each object's live changes of its capacity, sorted.
+        self.capacity_changes: dict[str, list[tuple[int, Any]]] = defaultdict(list)
         # `verify` replays the history after the last version switch.
         self.replay_start_time: int = interval["replay_from"]
         self.replayed_count = 0
@@ -71,6 +73,9 @@ class History:
                 self.superseding_resends.pop((sensor, time), None)
             if original_time is not None:
                 self.resends[sensor, time, sequence] = (value, original_time)
+            elif sensor.endswith(":capacity"):
+                self.capacity_changes[sensor.rpartition(":")[0]].append((time, value))
+                self.generated_count += 1
             elif sensor.endswith(":order") or (
                 sequence == _LOST_HOLD_SEQUENCE and expects_lost_holds
             ):

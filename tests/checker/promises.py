@@ -1,10 +1,17 @@
 """Checks a finished record against each promise."""
 
+import itertools
 from collections import Counter
 from pathlib import Path
 from typing import Any
 
-from checker import answer_checks, commit_checks, reading_checks
+from checker import (
+    answer_checks,
+    capacity_changes,
+    commit_checks,
+    late_archive_checks,
+    reading_checks,
+)
 from checker.commit_reports import (
     CommitReports,
     list_commit_reports,
@@ -12,6 +19,7 @@ from checker.commit_reports import (
 )
 from checker.history import History
 from checker.record import Record
+from checker.retention import check_retention
 from checker.revisions import Revisions
 from checker.settings_changes import check_settings_order
 
@@ -49,7 +57,12 @@ def check_record(directory: Path, checks_lag: bool = True) -> dict[str, Any]:
         "P4 no future": commit_checks.check_commit_is_past(record),
         "P5 part totals": answer_checks.check_part_totals(record),
         "P5 part locations": answer_checks.check_part_locations(record),
-        "P5 capacities": answer_checks.check_capacities(record, history),
+        "P5 capacities": itertools.chain(
+            answer_checks.check_capacities(record, history),
+            capacity_changes.check_admissions(record, history),
+        ),
+        "N5 late archive": late_archive_checks.check_late_archive(record, writes),
+        "Q3 retention": check_retention(record),
         "HTTP statuses": commit_checks.check_statuses(record, revisions, reports),
     }
     if checks_lag:
@@ -68,6 +81,11 @@ def check_record(directory: Path, checks_lag: bool = True) -> dict[str, Any]:
         "committed_answer_count": len(list(list_committed_answers(record))),
         "what_if_count": len(record.select_exchanges("POST", "/v1/scenarios", 202)),
         "revision_count": len(record.get_notes("revision")),
+        "archived_reading_count": len(late_archive_checks.map_archive_times(record)),
+        "above_capacity_count": len(
+            list(capacity_changes.list_answers_above_capacity(record))
+        ),
+        "expired_query_count": len(record.select_exchanges("GET", "/v1/", 410)),
         "faults": faults,
     }
     return {"violations": violations, "coverage": coverage}

@@ -3,12 +3,13 @@
 import gzip
 import hashlib
 import json
+import re
 import threading
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, Iterator, Optional
 
-from harness.client import NO_RESPONSE, Client, Endpoints, Reply, get_time
+from harness.client import NO_RESPONSE, SECOND, Client, Endpoints, Reply, get_time
 from local_cluster import parse_time
 
 # Readings with a lower sequence number come from other writers.
@@ -90,6 +91,13 @@ class RecordingClient(Client):
         return reply
 
 
+def parse_duration(text: str) -> int:
+    """Converts a duration in a response, such as `1m40s`, to nanoseconds."""
+    unit_seconds = {"ms": 0.001, "s": 1, "m": 60, "h": 3600}
+    terms = re.findall(r"([\d.]+)(ms|s|m|h)", text)
+    return round(SECOND * sum(float(x) * unit_seconds[unit] for x, unit in terms))
+
+
 def is_interval_query(path: str) -> bool:
     return "?from=" in path
 
@@ -109,6 +117,7 @@ def _decode_response(path: str, reply: Reply) -> Any:
         summary = {x: response[x] for x in ("epoch", "confirmed", "holding_commit")}
         # The first two releases have no `settings`.
         summary["retention"] = response.get("settings", {}).get("retention")
+        summary["history_start"] = response.get("history_start")
         states = {x["state"] for x in response["sources"] if x["holding"]}
         return summary | {"has_lagging_source": "behind" in states}
     if path.startswith("/v1/scenarios/") and response.get("result"):

@@ -5,7 +5,7 @@ import itertools
 import random
 from typing import Iterator
 
-from checker.record import Record, RecordingClient
+from checker.record import Record, RecordingClient, parse_duration
 
 _FIRST_RETENTION_HOURS = 1000
 
@@ -34,12 +34,12 @@ def check_settings_order(record: Record) -> Iterator[str]:
     """A confirmed status shows the last acknowledged change, or a later one."""
     changes = record.select_exchanges("PATCH", "/v1/settings")
     changes = [change for change in changes if "retention" in change.request]
-    send_times = {change.request["retention"]: change.start for change in changes}
+    send_times = {parse_duration(x.request["retention"]): x.start for x in changes}
     acknowledged = [change for change in changes if change.status in (200, 204)]
     for poll in record.select_exchanges("GET", "/v1/status", 200):
         count = bisect.bisect(acknowledged, poll.start, key=lambda change: change.end)
         if count == 0 or not poll.response["confirmed"]:
             continue
         change, retention = acknowledged[count - 1], poll.response["retention"]
-        if send_times.get(retention, 0) < change.start:
+        if send_times.get(parse_duration(retention), 0) < change.start:
             yield f"{poll} has retention={retention} after {change}: {change.request}"

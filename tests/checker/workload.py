@@ -8,10 +8,13 @@ from pathlib import Path
 from typing import Any, Collection, Iterator, Optional, TypeVar
 
 from checker.audit import Audit, run_backup
+from checker.capacity_changes import CapacityWriter
+from checker.late_archive_checks import export_late_readings, sample_late_archive
 from checker.orders import OrderWriter
 from checker.plant_edits import RENAME_SUFFIX, PlantEditor
 from checker.readers import Reader, submit_scenario_pair
 from checker.record import HOLDING_PREFIX, Recorder, RecordingClient
+from checker.retention import shorten_retention
 from checker.settings_changes import SettingsWriter
 from checker.writers import (
     BacklogWriter,
@@ -37,6 +40,8 @@ ACTIVITIES = (
     "orders",
     "settings",
     "backup",
+    "capacities",
+    "retention",
 )
 
 _STATE_KINDS = ("analog", "fault", "running", "presence", "count")
@@ -74,13 +79,17 @@ class Workload:
         if "bad-quality" in activities:
             self.factory.bad_quality_share = 0.1
         self._objects = sorted({x["object"] for x in self.factory.hot_sensors})
+        # No edit renames or removes these.
+        self._cold_objects = {x["object"] for x in sensors} - set(self._objects)
         self._earliest_time = self._client.get_commit_point()
         self._asked_paths: list[str] = []
         self._scenario_paths: list[str] = []
         self._order_writer: Optional[OrderWriter] = None
         self._backup_directory = deployment.directory / "backup"
         # False for a cluster that has yet to be upgraded.
-        self._is_current = self._client.get_json("/v1/node")["format_version"] >= 3
+        format_version = self._client.get_json("/v1/node")["format_version"]
+        self._is_current = format_version >= 3
+        self._has_late_archive = format_version >= 5
 
     def __enter__(self) -> "Workload":
         return self
@@ -126,6 +135,9 @@ class Workload:
         audit.export_revisions()
         audit.collect_scenarios(self._scenario_paths)
         audit.export_history(sorted(self._sampled_objects))
+        end_time = self._client.get_commit_point()
+        client = Client(self._deployment.endpoints)
+        export_late_readings(client, self.recorder, self._earliest_time, end_time)
         if verifies:
             audit.verify_history()
         if self._deployment.plant and not self._sampled_objects:
@@ -134,6 +146,10 @@ class Workload:
         if "backup" in self._activities:
             audit.query_backup(self._backup_directory, self._asked_paths)
             shutil.rmtree(self._backup_directory)
+        if "retention" in self._activities:
+            client = self.create_client("retention")
+            floor = (self._earliest_time + end_time) // 2
+            shorten_retention(client, self.recorder, floor, self._asked_paths)
 
     def _fork_generator(self) -> random.Random:
         return random.Random(self._generator.getrandbits(64))
@@ -149,6 +165,11 @@ class Workload:
             client = self.create_client("settings")
             settings_writer = SettingsWriter(client, self._fork_generator())
             workers.start_periodic(settings_writer.raise_retention, 1.3)
+        if "capacities" in self._activities:
+            generator = self._fork_generator()
+            writer = CapacityWriter(Client(endpoints), generator, self._cold_objects)
+            workers.start_periodic(writer.change_capacities, 4)
+            self._objects += writer.capacities
         if "plant-edits" in self._activities:
             sensors = self.factory.hot_sensors[::2]
             sensors = [x for x in sensors if x["object"] not in fixed_objects]
@@ -220,6 +241,11 @@ class Workload:
                 workers.start_periodic(partial(step, reader), 0.1, delay)
         monitor = self.create_client("monitor")
         workers.start_periodic(lambda: monitor.send_request("GET", "/v1/status"), 0.5)
+        if self._has_late_archive:
+            client = Client(self._deployment.endpoints)
+            generator = random.Random(self._earliest_time)
+            arguments = (client, self.recorder, generator, self._earliest_time)
+            workers.start_periodic(partial(sample_late_archive, *arguments), 0.3)
         planner = (self.create_client("planner"), self._fork_generator())
         workers.start_periodic(
             lambda: self._scenario_paths.extend(

@@ -100,7 +100,7 @@ def _sleep_randomly(cluster: FaultyCluster, max_duration: float) -> None:
     time.sleep(max_duration * cluster.generator.random() ** 3)
 
 
-def _wait_for_progress(cluster: FaultyCluster, node: int) -> None:
+def wait_for_progress(cluster: FaultyCluster, node: int) -> None:
     """Raises TimeoutError unless the commit point reaches the present."""
     try:
         Client(cluster.endpoints, node).wait_for_commit(get_time())
@@ -176,7 +176,7 @@ def start_cold(cluster: FaultyCluster, nodes: list[int]) -> Iterator[None]:
                     options = cluster.list_url_options(generator.choice(peers))
                     command = ("cluster", "declare-lost", "--timeout=2m")
                     run_twinwarp(*command, *options, *lost_options)
-            _wait_for_progress(cluster, peers[0])
+            wait_for_progress(cluster, peers[0])
             for machine in machines:
                 if machine.is_lost:
                     machine.start_node()
@@ -199,7 +199,7 @@ def interrupt_catch_up(cluster: FaultyCluster, nodes: list[int]) -> Iterator[Non
         for machine in machines:
             machine.apply_disk_fault()
     cluster.start_nodes(nodes)
-    _wait_for_progress(cluster, peers[0])
+    wait_for_progress(cluster, peers[0])
     yield
 
 
@@ -216,7 +216,7 @@ def replace_machines(cluster: FaultyCluster, nodes: list[int]) -> Iterator[None]
                     machine.apply_disk_fault()
                     _sleep_randomly(cluster, 1)
                     machine.start_node()
-                _wait_for_progress(cluster, peers[0])
+                wait_for_progress(cluster, peers[0])
             for machine in machines:
                 machine.correct_clock()
         options = cluster.list_url_options(generator.choice(nodes))
@@ -235,7 +235,7 @@ def damage_running_nodes(cluster: FaultyCluster, nodes: list[int]) -> Iterator[N
                 cluster.wait_until_paused(node)
                 damage_blocks(cluster.get_data_directory(node), cluster.generator)
         _sleep_randomly(cluster, 6)
-    _wait_for_progress(cluster, victims[0])
+    wait_for_progress(cluster, victims[0])
     # The check after a restart finds the damage that is still latent.
     with kill_nodes(cluster, victims):
         yield
@@ -256,7 +256,7 @@ def change_link_cuts(cluster: FaultyCluster, nodes: list[int]) -> Iterator[None]
             _sleep_randomly(cluster, 3)
             if generator.random() < 0.5:
                 time.sleep(1)
-                _wait_for_progress(cluster, peers[0])
+                wait_for_progress(cluster, peers[0])
     yield
 
 

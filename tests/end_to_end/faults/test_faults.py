@@ -9,6 +9,7 @@ import pytest
 from checker.workload import ACTIVITIES
 from harness.faults import DEVICE_FAULTS, LANE_FAULTS, PROCESS_FAULTS
 from harness.markers import requires_virtual_devices
+from harness.stall_faults import STALL_FAULTS
 from local_cluster import REPOSITORY
 
 pytestmark = pytest.mark.long_running
@@ -32,6 +33,7 @@ def assert_guarantees_hold(directory, faults, *options, checks_lag=False):
     assert {"acknowledged", "conflict", "too_late"} <= set(coverage["reading_outcomes"])
     assert coverage["committed_answer_count"] > 0
     assert coverage["what_if_count"] > 0
+    assert coverage["archived_reading_count"] > 0
     return coverage
 
 
@@ -40,6 +42,13 @@ def test_guarantees_hold_during_plant_edits_and_backups(tmp_path):
     options += ("--activities", *ACTIVITIES)
     coverage = assert_guarantees_hold(tmp_path, ["kill", "pause", "wipe"], *options)
     assert coverage["revision_count"] > 1
+    assert coverage["expired_query_count"] > 0
+
+
+def test_guarantees_hold_under_stalls_and_churn(tmp_path):
+    options = ("--seed=9", "--activities", "capacities")
+    coverage = assert_guarantees_hold(tmp_path, STALL_FAULTS, *options)
+    assert coverage["above_capacity_count"] > 0
 
 
 def test_guarantees_hold_under_process_faults(tmp_path):

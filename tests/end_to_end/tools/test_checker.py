@@ -388,3 +388,64 @@ def test_accepts_lag_only_until_repair(tmp_path, repair_time, checks):
     run["fault"] = create_exchange(16, "fault", {"name": "pause"}, 0)
     run["repaired"] = create_exchange(repair_time, "repaired", None, 0)
     assert list_failed_checks(tmp_path, run, history) == checks
+
+
+LATE_ENTRY = ["s", 14 * SECOND, 1000, 3.5]
+
+
+@pytest.mark.parametrize(
+    "export_second, entries, is_valid",
+    [
+        (16, [LATE_ENTRY], True),
+        (14, [], True),
+        (16, [], False),
+        (16, [LATE_ENTRY] * 2, False),
+        (16, [LATE_ENTRY, ["s", 11 * SECOND, 1000, 1.5]], False),
+    ],
+    ids=["listed", "earlier export", "lost", "repeated", "acknowledged"],
+)
+def test_checks_late_archive(tmp_path, export_second, entries, is_valid):
+    run, history = create_valid_run()
+    run["late"].response["refused"][0]["archived"] = True
+    note = {"node": 0, "start": export_second * SECOND, "from": 0, "to": 14 * SECOND}
+    run["export"] = create_exchange(17, "late_archive", note | {"entries": entries}, 0)
+    expected = set() if is_valid else {"N5 late archive"}
+    assert list_failed_checks(tmp_path, run, history) == expected
+
+
+@pytest.mark.parametrize(
+    "change_second, capacity, checks",
+    [(6, "1", set()), (4, "1", {"P5 capacities"}), (6, "2", {"P5 capacities"})],
+)
+def test_checks_objects_above_their_capacity(tmp_path, change_second, capacity, checks):
+    run, history = create_valid_run()
+    state = {"part_count": 2, "parameters": {"capacity": 2}, "target_capacity": 1}
+    run["other_object"].response["state"] |= state
+    change = create_reading(change_second, capacity) | {"sensor": "b:capacity"}
+    history.insert(0, change)
+    run["verify"].response["reading_count"] = len(history)
+    assert list_failed_checks(tmp_path, run, history) == checks
+
+
+@pytest.mark.parametrize(
+    "start_second, query_second, status, is_valid",
+    [
+        (13, 9, 410, True),
+        (13, 14, 200, True),
+        (16, 9, 410, False),
+        (9, 9, 410, False),
+        (13, 19, 410, False),
+        (13, 9, 200, False),
+    ],
+    ids=["expired", "retained", "early start", "late start", "early 410", "late 200"],
+)
+def test_checks_retention(tmp_path, start_second, query_second, status, is_valid):
+    run, history = create_valid_run()
+    for second, start in ((17, 0), (20, 0), (23, start_second)):
+        fields = {"retention": "10s", "history_start": format_time(start)}
+        run[f"status{second}"].response |= fields
+    run["expiry"] = create_exchange(22, "expired_before", 10 * SECOND, 0)
+    path = f"/v1/map?at={query_second * SECOND}"
+    run["query"] = create_exchange(24, path, {}, status)
+    expected = set() if is_valid else {"Q3 retention"}
+    assert list_failed_checks(tmp_path, run, history) == expected
