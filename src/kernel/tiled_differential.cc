@@ -4,7 +4,8 @@
 // other tiles. If it has an active sender, a marker visits each of its recorded
 // inputs in key order. The first input that is missing, or that is not in the
 // recording, activates it: it is restored from its checkpoint and replayed up
-// to that key. See journal/differential-simulation.md.
+// to that key. Markers also visit the inputs of a tile that reads labels, once
+// a mapped one can reach it. See journal/differential-simulation.md.
 
 #include <algorithm>
 
@@ -50,7 +51,8 @@ void TiledEngine::Implementation::begin_segment() {
     tile.is_open = false;
   }
   for (TileIndex index = 0; index < tiles_.size(); ++index) {
-    bool needs_inputs = false;
+    bool needs_inputs =
+        !headers_[index].is_active && tiles_[index].read_fields != 0;
     for (const auto& sender :
          TileRecord(get_segment().tiles[index]).list_senders()) {
       Time activation_time = kMaxTime;
@@ -101,6 +103,51 @@ void TiledEngine::Implementation::push_marker(TileIndex index) {
   }
 }
 
+// Opens a tile of any group while the entered group is at `limit`.
+void TiledEngine::Implementation::open_tile_in_window(TileIndex index,
+                                                      const Event& limit) {
+  if (tiles_[index].is_open) return;
+  const std::size_t group = headers_[index].group;
+  const Time group_time = group < group_index_ ? window_end_time_ : time_;
+  open_tile(index,
+            group == group_index_ ? limit : create_limit_after(group_time));
+  push_marker(index);
+}
+
+// Returns whether the events are equal except for their labels.
+bool TiledEngine::Implementation::match_input(const Event& recorded,
+                                              const Event& simulated) {
+  if (relabeling_ == nullptr || simulated.is_reading())
+    return recorded == simulated;
+  if (recorded.get_key() != simulated.get_key() ||
+      recorded.receiver != simulated.receiver ||
+      !relabeling_->try_map_label(recorded.payload, simulated.payload)) {
+    return false;
+  }
+  if (recorded.payload == simulated.payload) return true;
+  for (const ObjectIndex object :
+       relabeling_->list_newly_reachable(recorded.receiver)) {
+    const TileIndex index = object_tiles_[object];
+    tiles_[index].read_fields = recording_->tiling.read_label_fields.at(index);
+    if (tiles_[index].read_fields != 0 && !headers_[index].is_active)
+      open_tile_in_window(index, simulated);
+  }
+  return true;
+}
+
+bool TiledEngine::Implementation::reads_changed_label(
+    const Tile& tile, const Event& input) const {
+  return tile.read_fields != 0 && !input.is_reading() &&
+         (relabeling_->get_changed_fields(input.payload) & tile.read_fields) !=
+             0;
+}
+
+Event TiledEngine::Implementation::relabel_event(Event event) {
+  if (relabeling_ != nullptr && !event.is_reading())
+    relabeling_->relabel_payload(event.payload);
+  return event;
+}
+
 // Handles an event that stopped the loop. Returns the event to execute, or
 // null.
 const Event* TiledEngine::Implementation::resolve_event(const Event& event) {
@@ -118,11 +165,14 @@ const Event* TiledEngine::Implementation::resolve_event(const Event& event) {
                                  ? &tile.recorded_inputs[tile.next_input]
                                  : nullptr;
   const bool is_received =
-      input != nullptr && (is_marker ? is_delivered(*input) : *input == event);
+      input != nullptr &&
+      (is_marker ? is_delivered(*input) : match_input(*input, event)) &&
+      (is_active || !reads_changed_label(tile, *input));
   if (is_active || is_received) {
     ++tile.next_input;
     push_marker(index);
-    return is_active && is_received ? input : nullptr;
+    if (!is_active || !is_received) return nullptr;
+    return &(delivered_input_ = relabel_event(*input));
   }
   activate_tile(index, event);
   if (!is_marker) push_event(event);
@@ -156,6 +206,9 @@ void TiledEngine::Implementation::restore_tile(TileIndex index,
   for (const ObjectIndex object : tile.objects) {
     first_simulated_sends_[object] = {objects_[object].last_time,
                                       objects_[object].send_count};
+    const StateBuffer& state = objects_[object].state;
+    if (relabeling_ != nullptr)
+      relabeling_->relabel_state({state.get_data(), state.get_size()});
   }
 }
 
@@ -195,8 +248,9 @@ void TiledEngine::Implementation::replay_tile(
     event = run_loop(replay_loop_, event);
     keep_local_outputs();
   }
-  while (const Event* event = replay_loop_.pop_earliest()) push_event(*event);
-  for (const Event& event : later.events) push_event(event);
+  while (const Event* event = replay_loop_.pop_earliest())
+    push_event(relabel_event(*event));
+  for (const Event& event : later.events) push_event(relabel_event(event));
 }
 
 // Activates a tile at time_, and queues the recorded inputs that are pending.
@@ -212,7 +266,7 @@ void TiledEngine::Implementation::detach_next_tile() {
        std::span(inputs).subspan(std::exchange(tile.next_input, 0))) {
     if (input.is_reading() ||
         (input.send_time <= time_ && is_delivered(input))) {
-      add_event(input);
+      add_event(relabel_event(input));
     }
   }
   ++tile.marker_number;
@@ -223,14 +277,8 @@ void TiledEngine::Implementation::activate_tile(TileIndex index,
                                                 const Event& limit) {
   restore_tile(index, limit);
   push_marker(index);
-  for (const TileIndex receiver : tiles_[index].receivers) {
-    if (tiles_[receiver].is_open) continue;
-    const std::size_t group = headers_[receiver].group;
-    const Time group_time = group < group_index_ ? window_end_time_ : time_;
-    open_tile(receiver,
-              group == group_index_ ? limit : create_limit_after(group_time));
-    push_marker(receiver);
-  }
+  for (const TileIndex receiver : tiles_[index].receivers)
+    open_tile_in_window(receiver, limit);
 }
 
 void TiledEngine::Implementation::record_input(const Event& event, Tile& tile) {

@@ -62,6 +62,7 @@ TiledEngine::Implementation::Implementation(
   assign_groups(true);
   if (recording_ != nullptr) {
     first_simulated_sends_.assign(objects_.size(), {kMaxTime, 0});
+    if (run.create_relabeling) relabeling_ = run.create_relabeling();
     time_ = recording_->segments.at(0).end_time;
     recorded_time_ = recording_->segments.back().end_time;
   } else {

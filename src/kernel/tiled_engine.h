@@ -9,6 +9,7 @@
 #include "kernel/model.h"
 #include "kernel/reading.h"
 #include "kernel/recording.h"
+#include "kernel/relabeling.h"
 #include "kernel/snapshot.h"
 #include "kernel/tiling.h"
 
@@ -20,6 +21,8 @@ struct TiledRun {
   // and the readings of the recorded run, and simulates a tile only from its
   // first input that differs. It must outlive the engine.
   const Recording* recording = nullptr;
+  // Optional, for a run with `recording`.
+  std::function<std::unique_ptr<Relabeling>()> create_relabeling;
   // These two are for a run without `recording`. The start snapshot holds every
   // object, and is loaded again for a restart.
   Tiling tiling;

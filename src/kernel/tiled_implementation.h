@@ -48,6 +48,8 @@ class TiledEngine::Implementation {
     Duration max_input_delay = 0;
     // A marker with another number is stale.
     std::uint64_t marker_number = 0;
+    // Tiling::read_label_fields, once a mapped label can reach it.
+    LabelFields read_fields = 0;
     // For the segment that is being recorded.
     std::vector<Event> new_inputs;
     std::string compressed_inputs;
@@ -126,6 +128,10 @@ class TiledEngine::Implementation {
   void begin_segment();
   void open_tile(TileIndex index, const Event& limit);
   void push_marker(TileIndex index);
+  void open_tile_in_window(TileIndex index, const Event& limit);
+  bool match_input(const Event& recorded, const Event& simulated);
+  bool reads_changed_label(const Tile& tile, const Event& input) const;
+  Event relabel_event(Event event);
   const Event* resolve_event(const Event& event);
   void restore_tile(TileIndex index, const Event& limit);
   void replay_tile(std::span<const Event> local_events,
@@ -185,6 +191,10 @@ class TiledEngine::Implementation {
   // taken from the recording.
   std::vector<SendPosition> first_simulated_sends_;
   EventLoop replay_loop_;
+  // May be null.
+  std::unique_ptr<Relabeling> relabeling_;
+  // The last result of resolve_event.
+  Event delivered_input_;
   TileIndex detached_tile_count_ = 0;
   TileIndex encoded_tile_count_ = 0;
   // The end of the last recorded segment.

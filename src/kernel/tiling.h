@@ -8,8 +8,11 @@
 namespace twinwarp {
 
 using TileIndex = std::uint32_t;
+// A bit for each field of a label; see Relabeling.
+using LabelFields = std::uint8_t;
 
-// How TiledEngine divides a model. It affects only speed.
+// How TiledEngine divides a model. Except for read_label_fields, it affects
+// only speed.
 struct Tiling {
   // Returns the sorted objects of each tile.
   std::vector<std::vector<ObjectIndex>> list_tile_objects() const;
@@ -21,6 +24,9 @@ struct Tiling {
   std::vector<TileIndex> tile_groups;
   // The expected minimum delay of an event between groups. Positive.
   Duration lookahead = 1;
+  // For each tile of a Recording, the fields on which its behavior may depend.
+  // Required only with TiledRun::create_relabeling.
+  std::vector<LabelFields> read_label_fields;
 };
 
 // Two objects of which one may send events to the other.

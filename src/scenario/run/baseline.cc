@@ -19,6 +19,8 @@ enum BaselineEntryKind : std::uint32_t {
   // The bytes are Tiling::tile_groups.
   kSegmentEndEntry,
   kSampleEntry,
+  // The bytes are Tiling::read_label_fields.
+  kLabelFieldsEntry,
 };
 
 // A piece is a sequence of entries: this header, then `size` bytes.
@@ -50,6 +52,9 @@ absl::Status Baseline::append_piece(Piece piece) {
         recording_.tiling = {.object_tiles = decode_array<TileIndex>(bytes),
                              .lookahead = header.time};
         break;
+      case kLabelFieldsEntry:
+        recording_.tiling.read_label_fields = decode_array<LabelFields>(bytes);
+        break;
       case kTileEntry:
         unfinished_tiles_.push_back(bytes);
         break;
@@ -76,6 +81,7 @@ std::string_view Baseline::find_sample(Time time) const {
 BaselineWriter::BaselineWriter(const Tiling& tiling) {
   add_entry(kTilingEntry, tiling.lookahead,
             get_array_bytes(tiling.object_tiles));
+  add_entry(kLabelFieldsEntry, 0, get_array_bytes(tiling.read_label_fields));
 }
 
 void BaselineWriter::add_tile(std::string_view record) {

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "plant/model/part_relabeling.h"
 #include "plant/model/plant_tiling.h"
 
 namespace twinwarp {
@@ -40,28 +41,33 @@ void LocalRun::decompress_start_parts() {
 void LocalRun::create_engine() {
   const RunInputs& inputs = *program_.inputs;
   TWINWARP_CHECK(!is_recorded_ || inputs.list_changes().empty());
+  const plant::PlantDefinition& definition = inputs.model.get_definition();
   TiledRun run = {.is_recorded = is_recorded_};
   if (baseline_ != nullptr) {
     run.recording = &baseline_->get_recording();
+    run.create_relabeling =
+        std::bind_front(plant::create_part_relabeling, std::cref(definition));
     run.readings = inputs.list_changes();
     if (is_recorded_) {
       writer_.emplace(*baseline_);
       segment_end_time_ = get_next_segment_end(baseline_->get_end_time());
     }
   } else {
-    run.tiling = plant::create_plant_tiling(inputs.model.get_definition());
+    run.tiling = plant::create_plant_tiling(definition);
     Snapshot start = merge_snapshots(std::move(start_parts_));
     if (inputs.migrate_fork) inputs.migrate_fork(start);
     run.readings = inputs.list_readings(start);
+    if (is_recorded_) {
+      run.tiling.read_label_fields =
+          plant::list_read_label_fields(definition, run.tiling, start);
+      writer_.emplace(run.tiling);
+      segment_end_time_ = inputs.start_time;
+    }
     run.load_start = [&inputs, start = std::move(start),
                       fork = program_.start_state]() mutable {
       return start.objects.empty() ? inputs.load_start_state(fork)
                                    : std::exchange(start, {});
     };
-    if (is_recorded_) {
-      writer_.emplace(run.tiling);
-      segment_end_time_ = inputs.start_time;
-    }
   }
   engine_ = std::make_unique<TiledEngine>(inputs.model, std::move(run));
   TWINWARP_CHECK(engine_->get_time() == inputs.start_time);
