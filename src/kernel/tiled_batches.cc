@@ -64,17 +64,22 @@ void TiledEngine::Implementation::prefetch_batches(std::size_t event_count) {
   for (const Event& event : batches_[next_batch_ + 2])
     __builtin_prefetch(&event);
   for (const Event& event : batches_[next_batch_ + 1]) {
+    if (event.receiver >= kMarkerFlag) prefetch_marker(event);
     prefetcher_.prefetch_addresses(get_receiver(event), objects_.data());
   }
   batch_objects_.resize(3 * batches_[next_batch_].size());
-  for (auto object = batch_objects_.begin();
-       const Event& event : batches_[next_batch_]) {
+  auto object = batch_objects_.begin();
+  for (const Event& event : batches_[next_batch_]) {
+    if (event.receiver >= kMarkerFlag &&
+        !headers_[objects_[get_receiver(event)].tile].is_active)
+      continue;
     *object = get_receiver(event);
     const auto neighbors = prefetcher_.get_neighbors(*object++);
     *object++ = neighbors[0];
     *object++ = neighbors[1];
     __builtin_prefetch(&headers_[objects_[get_receiver(event)].tile]);
   }
+  batch_objects_.erase(object, batch_objects_.end());
   loop_.set_upcoming_objects(batch_objects_,
                              batch_objects_.size() / event_count + 1);
 }

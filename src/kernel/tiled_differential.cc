@@ -98,7 +98,8 @@ void TiledEngine::Implementation::push_marker(TileIndex index) {
     // An equal simulated event must come first.
     if (!is_active) ++marker.index;
     marker.receiver |= kMarkerFlag;
-    marker.payload = Payload::encode(tile.marker_number);
+    marker.payload = Payload::encode(Marker{
+        tile.marker_number, &tile, &tile.recorded_inputs[tile.next_input]});
     return push_event(marker);
   }
 }
@@ -157,7 +158,7 @@ const Event* TiledEngine::Implementation::resolve_event(const Event& event) {
   const bool is_active = headers_[index].is_active;
   if (is_active && !is_marker) return &event;
   if (is_marker &&
-      event.payload.decode<std::uint64_t>() != tile.marker_number) {
+      event.payload.decode<Marker>().number != tile.marker_number) {
     return nullptr;
   }
   open_tile(index, event);

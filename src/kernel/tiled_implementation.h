@@ -24,7 +24,7 @@ class TiledEngine::Implementation {
   using TileHeader = EventLoop::TileHeader;
 
   // A marker stands for the next recorded input of a tile. Its payload is a
-  // Tile::marker_number.
+  // Marker.
   static constexpr ObjectIndex kMarkerFlag = EventLoop::kMarkerFlag;
   // A model with fewer objects stays in a core's cache.
   static constexpr std::size_t kMinPrefetchedObjectCount = 1500;
@@ -56,6 +56,23 @@ class TiledEngine::Implementation {
     std::vector<TileRecord::Sender> senders;
     std::vector<Event> local_events;
   };
+
+  struct Marker {
+    std::uint64_t number = 0;
+    // These two are only for prefetching.
+    const Tile* tile = nullptr;
+    const Event* input = nullptr;
+  };
+
+  // Loads what resolve_event and push_marker read.
+  [[gnu::always_inline]] void prefetch_marker(const Event& event) const {
+    const auto marker = event.payload.decode<Marker>();
+    prefetch_bytes<2 * kCacheLineSize>(&marker.tile->is_open);
+    prefetch_bytes<4 * sizeof(Event)>(marker.input);
+    __builtin_prefetch(&object_tiles_[get_receiver(event)]);
+    if (!event.is_reading())
+      __builtin_prefetch(&first_simulated_sends_[event.sender]);
+  }
 
   // Unsorted events that are due after the current window.
   struct EventList {
