@@ -73,11 +73,15 @@ class WhatIfCase {
     do {
       request.set_changes(draw_changes().dump());
     } while (!convert_request_changes(*definition_, request).ok());
-    SCOPED_TRACE(specification.ShortDebugString());
-    full_event_count +=
-        verify_run(specification, nullptr, false)->get_executed_count();
-    differential_event_count +=
-        verify_run(specification, baseline_, false)->get_executed_count();
+    verify_what_if(specification);
+  }
+
+  void verify_changes(const nlohmann::json& changes) {
+    pb::RunSpecification specification = unchanged_;
+    pb::ScenarioRequest& request = *specification.mutable_request();
+    request.set_horizon((6 + draw_below(4)) * sample_interval_);
+    request.set_changes(changes.dump());
+    verify_what_if(specification);
   }
 
   std::uint64_t full_event_count = 0;
@@ -89,6 +93,14 @@ class WhatIfCase {
 
   std::uint32_t draw_below(std::size_t limit) { return random_() % limit; }
 
+  void verify_what_if(const pb::RunSpecification& specification) {
+    SCOPED_TRACE(specification.ShortDebugString());
+    full_event_count +=
+        verify_run(specification, nullptr, false)->get_executed_count();
+    differential_event_count +=
+        verify_run(specification, baseline_, false)->get_executed_count();
+  }
+
   Json draw_change() {
     const plant::ObjectDefinition& object =
         definition_->objects[draw_below(definition_->objects.size())];
@@ -98,6 +110,8 @@ class WhatIfCase {
         {{"object", object.name}, {"set", {{"capacity", "+2"}}}},
         {{"object", object.name}, {"set", {{"count", "-1"}}}},
         {{"object", object.name}, {"remove", true}},
+        {{"orders",
+          {{{"id", "VIN1"}, {"sequence", 1}, {"source", object.name}}}}},
         {{"area", definition_->areas[object.area]}, {"stop_for", "1m"}}};
     Json change = choices[draw_below(choices.size())];
     change["after"] = format_duration(draw_below(3) * sample_interval_ * 2 / 3);
@@ -183,6 +197,86 @@ TEST(LocalRunTest, GeneratedPlantsMatchSequentialEngineWithFewerEvents) {
     for (int count = 0; count < 6; ++count) what_ifs.verify_random_what_if();
     EXPECT_LT(what_ifs.differential_event_count, what_ifs.full_event_count);
   }
+}
+
+// Each leads from "entry" to "exit". All but the first read a part's label.
+constexpr std::array<std::string_view, 9> kLabelSections = {
+    R"({"name":"entry","type":"buffer","capacity":8,"next":["slow"]},
+       {"name":"slow","type":"station","cycle_time":"12s","next":["exit"]})",
+    R"({"name":"entry","type":"buffer","capacity":8,"batch_size":3,
+        "next":["slow"]},
+       {"name":"slow","type":"station","cycle_time":"12s","next":["exit"]})",
+    R"({"name":"entry","type":"station","cycle_time":"5s","next":["exit"],
+        "changeover":{"by":"color","time":"2s"}})",
+    R"({"name":"entry","type":"station","cycle_time":"5s","next":["exit"],
+        "changeover":{"by":"variant","time":"2s"}})",
+    R"({"name":"entry","type":"station","cycle_time":"5s","next":["exit"],
+        "variant_cycle_times":{"suv":"7s"}})",
+    R"({"name":"entry","type":"buffer","capacity":2,"routing":"variant",
+        "routes":{"suv":"side"},"next":["exit","side"]},
+       {"name":"side","type":"sink"})",
+    R"({"name":"entry","type":"buffer","capacity":2,"routing":"color",
+        "routes":{"red":"side"},"next":["exit","side"]},
+       {"name":"side","type":"sink"})",
+    R"({"name":"entry","type":"station","cycle_time":"5s","next":["merge"]},
+       {"name":"side","type":"source","interval":"1h","next":["merge"]},
+       {"name":"merge","type":"buffer","capacity":0,"next":["exit"]})",
+    R"({"name":"side","type":"source","next":["entry"]},
+       {"name":"entry","type":"assembly","cycle_time":"5s","next":["exit"],
+        "components":["side"],"component_variants":{"side":["suv"]}})"};
+
+// Verifies orders, which change labels but no time before `section`. Transfers
+// separate the tiles. Returns the share of the events that were executed.
+double verify_label_changes(std::string_view section,
+                            std::string_view live_changes = "[]") {
+  SCOPED_TRACE(fmt::format("{} {}", section, live_changes));
+  const SharedDefinition definition =
+      plant::unwrap_result(plant::parse_plant(plant::format_plant_file(
+          R"({"name":"in","type":"source","interval":"10s","next":["first"]},
+         {"name":"first","type":"transfer","capacity":20,"travel_time":"30s",
+          "next":["second"]},
+         {"name":"second","type":"transfer","capacity":20,"travel_time":"30s",
+          "next":["entry"]},
+         {"name":"exit","type":"transfer","capacity":20,"travel_time":"30s",
+          "next":["out"]},
+         {"name":"out","type":"sink"},)" +
+              std::string(section),
+          "",
+          R"("variants":{"sedan":1,"suv":1},"colors":{"white":1,"red":1},)")));
+  const std::vector<Reading> live_readings =
+      plant::unwrap_result(plant::convert_changes(
+          *definition, nlohmann::json::parse(live_changes), kTestStartTime));
+  constexpr int kSeedCount = 8;
+  double mean_share = 0;
+  for (std::uint64_t seed = 1; seed <= kSeedCount; ++seed) {
+    std::mt19937_64 random(seed);
+    nlohmann::json change;
+    for (int sequence = 0; sequence < 60; ++sequence) {
+      change["orders"].push_back(
+          {{"id", fmt::format("V{}", sequence)},
+           {"sequence", sequence},
+           {"source", "in"},
+           {"variant", random() % 2 == 0 ? "sedan" : "suv"},
+           {"color", random() % 2 == 0 ? "white" : "red"}});
+    }
+    WhatIfCase what_ifs(definition, seed, live_readings, kMinute);
+    what_ifs.verify_changes(nlohmann::json::array({change}));
+    mean_share += static_cast<double>(what_ifs.differential_event_count) /
+                  static_cast<double>(what_ifs.full_event_count) / kSeedCount;
+  }
+  return mean_share;
+}
+
+TEST(LocalRunTest, TilesThatOnlyForwardLabelsStayInactive) {
+  EXPECT_LT(verify_label_changes(kLabelSections[0]), 0.9);
+}
+
+TEST(LocalRunTest, TilesThatReadLabelsMatchSequentialEngine) {
+  for (const std::string_view section : kLabelSections)
+    verify_label_changes(section);
+  verify_label_changes(kLabelSections[0],
+                       R"([{"object":"entry","set":{"batch_size":3}}])");
+  verify_label_changes(kLabelSections[0], R"([{"watch":"P0-35"}])");
 }
 
 // The engine does not prefetch for smaller plants.
