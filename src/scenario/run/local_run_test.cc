@@ -79,7 +79,7 @@ class WhatIfCase {
   void verify_changes(const nlohmann::json& changes) {
     pb::RunSpecification specification = unchanged_;
     pb::ScenarioRequest& request = *specification.mutable_request();
-    request.set_horizon((6 + draw_below(4)) * sample_interval_);
+    request.set_horizon((7 + draw_below(3)) * sample_interval_);
     request.set_changes(changes.dump());
     verify_what_if(specification);
   }
@@ -225,7 +225,7 @@ constexpr std::array<std::string_view, 9> kLabelSections = {
        {"name":"entry","type":"assembly","cycle_time":"5s","next":["exit"],
         "components":["side"],"component_variants":{"side":["suv"]}})"};
 
-// Verifies orders, which change labels but no time before `section`. Transfers
+// Verifies changes of labels, which affect no time before `section`. Transfers
 // separate the tiles. Returns the share of the events that were executed.
 double verify_label_changes(std::string_view section,
                             std::string_view live_changes = "[]") {
@@ -249,18 +249,15 @@ double verify_label_changes(std::string_view section,
   constexpr int kSeedCount = 8;
   double mean_share = 0;
   for (std::uint64_t seed = 1; seed <= kSeedCount; ++seed) {
-    std::mt19937_64 random(seed);
-    nlohmann::json change;
-    for (int sequence = 0; sequence < 60; ++sequence) {
-      change["orders"].push_back(
-          {{"id", fmt::format("V{}", sequence)},
-           {"sequence", sequence},
-           {"source", "in"},
-           {"variant", random() % 2 == 0 ? "sedan" : "suv"},
-           {"color", random() % 2 == 0 ? "white" : "red"}});
-    }
+    auto changes = nlohmann::json::parse(R"([{"object":"in","set":{
+        "variant_mix":{"sedan":1,"suv":3},"color_mix":{"white":3,"red":1}}}])");
+    // An order also activates the tile of the home object of its ID.
+    changes.push_back({{"orders",
+                        {{{"id", fmt::format("V{}", seed)},
+                          {"sequence", 1},
+                          {"source", "in"}}}}});
     WhatIfCase what_ifs(definition, seed, live_readings, kMinute);
-    what_ifs.verify_changes(nlohmann::json::array({change}));
+    what_ifs.verify_changes(changes);
     mean_share += static_cast<double>(what_ifs.differential_event_count) /
                   static_cast<double>(what_ifs.full_event_count) / kSeedCount;
   }
