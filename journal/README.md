@@ -74,6 +74,8 @@ describes the code of its time. The [docs](../docs) describe the present.
 - [Where the time of replications goes](replication-scheduling.md)
 - [Keeping replications when the scheduler fails](saved-replications.md)
 - [Exact-differential simulation](differential-simulation.md)
+- [Differential runs that ignore which part it is](relabeling.md)
+- [The cost of a what-if](what-if-cost.md)
 - [Cache blocking on one core](cache-blocking.md)
 - [The baseline cache of a node](baseline-cache.md)
 - [How one what-if runs on many machines](distributed-what-if.md)
