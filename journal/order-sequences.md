@@ -14,7 +14,10 @@ and a plan beyond 105,000 orders [was built again](bugs/resent_plan_rebuilds_old
 Planners also use 9,999 to put an order last. Taken for a wrap, that order was built first, and a resent plan of 8,000 orders built 3,001 again.
 So a limit counts only once another value has come within 100 of it.
 
-A plan that ends exactly at such a limit and is resent in several requests equals a wrap, and is taken for one.
+The same distance keeps one outlier, such as 999,999, from ending the wrapping. Each order stores its cycle, so that the API can list its original sequence.
+
+A plan that ends exactly at such a limit and is resent in several requests has the sequences of a wrap. Only the IDs can tell them apart. One that ends
+in more digits than any limit has cannot wrap, so its fingerprints of earlier cycles apply. With shorter IDs it is taken for a wrap.
 
 **Forgotten orders.** Each page of fingerprints has a range of sequences, which outlives it. An order in that range, and below
 all remembered pages, is listed as rejected, because a rush order looks the same. A what-if clears the range.

@@ -47,12 +47,11 @@ std::string collect_orders(const PlantVersion& version,
 json describe_order(const plant::PlantDefinition& plant,
                     const SourceOrder& entry, std::uint32_t modulus) {
   const plant::Order& order = entry.order;
-  json result = {
-      {"id", order.id.format_text()},
-      {"sequence", modulus == 0 ? order.sequence : order.sequence % modulus},
-      {"source", plant.objects[entry.source].name},
-      {"status",
-       plant::kOrderStatusNames.at(static_cast<std::size_t>(order.status))}};
+  json result = {{"id", order.id.format_text()},
+                 {"sequence", order.sequence - order.cycle_index * modulus},
+                 {"source", plant.objects[entry.source].name},
+                 {"status", plant::kOrderStatusNames.at(
+                                static_cast<std::size_t>(order.status))}};
   if (order.variant != plant::kNoAttribute) {
     result["variant"] = plant.variants.at(order.variant);
   }

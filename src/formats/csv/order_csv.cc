@@ -34,24 +34,44 @@ std::map<std::string, std::size_t> find_order_columns(const CsvHeader& header) {
   return columns;
 }
 
-std::optional<std::size_t> find_quantity_column(const CsvHeader& header) {
-  return header.find_column({"quantity", "qty", "order_quantity", "order_qty",
-                             "count", "units", "pieces", "pcs", "lot_size",
-                             "menge", "anzahl"});
-}
+// The columns that can say that a row is not one body to build.
+struct ConstraintColumns {
+  std::vector<std::size_t> quantities;
+  std::vector<std::size_t> statuses;
+  // Named after an inactive status, such as "Deleted".
+  std::vector<std::size_t> flags;
+};
 
-std::optional<std::size_t> find_status_column(const CsvHeader& header) {
-  return header.find_column({"order_status", "status", "state"});
+constexpr std::string_view kInactiveStatusPattern =
+    "cancel(l?ed)?|deleted?|void(ed)?|blocked|"
+    "(on[ _-]?)?hold|storniert|gesperrt";
+
+ConstraintColumns find_constraint_columns(const CsvHeader& header) {
+  static const RE2 kQuantityName(
+      "(order_)?(quantity|qty)|count|units|pieces|pcs|lot_size|menge|anzahl");
+  static const RE2 kStatusName("(order_)?(status|state)");
+  static const RE2 kFlagName(
+      fmt::format("(is_?)?({}|deletion)(_?flag)?", kInactiveStatusPattern));
+  ConstraintColumns columns;
+  for (std::size_t column = 0; column < header.names.size(); ++column) {
+    const std::string& name = header.names[column];
+    if (RE2::FullMatch(name, kQuantityName))
+      columns.quantities.push_back(column);
+    if (RE2::FullMatch(name, kStatusName)) columns.statuses.push_back(column);
+    if (RE2::FullMatch(name, kFlagName)) columns.flags.push_back(column);
+  }
+  return columns;
 }
 
 // Requires `columns` from find_order_columns.
 absl::Status check_repeated_columns(
-    const CsvHeader& header, std::map<std::string, std::size_t> columns) {
-  if (const auto column = find_quantity_column(header))
-    columns["quantity"] = *column;
-  if (const auto column = find_status_column(header))
-    columns["status"] = *column;
-  for (const auto& [field, column] : columns) {
+    const CsvHeader& header, const std::map<std::string, std::size_t>& columns,
+    const ConstraintColumns& constraints) {
+  std::set<std::size_t> used_columns(constraints.quantities.begin(),
+                                     constraints.quantities.end());
+  used_columns.insert(constraints.statuses.begin(), constraints.statuses.end());
+  for (const auto& entry : columns) used_columns.insert(entry.second);
+  for (const std::size_t column : used_columns) {
     for (std::size_t other = column + 1; other < header.names.size(); ++other) {
       if (header.names[other] != header.names[column]) continue;
       return absl::InvalidArgumentError(fmt::format(
@@ -65,14 +85,14 @@ absl::Status check_repeated_columns(
 
 // An unknown column may be a missing attribute under another name.
 absl::Status check_other_columns(
-    const CsvHeader& header,
-    const std::map<std::string, std::size_t>& columns) {
+    const CsvHeader& header, const std::map<std::string, std::size_t>& columns,
+    const ConstraintColumns& constraints) {
   if (columns.contains("variant") && columns.contains("color")) {
     return absl::OkStatus();
   }
   std::vector<std::string> names = header.names;
   for (const auto& entry : columns) names[entry.second].clear();
-  if (const auto column = find_quantity_column(header)) names[*column].clear();
+  for (const std::size_t column : constraints.quantities) names[column].clear();
   for (std::size_t column = 0; column < names.size(); ++column) {
     if (names[column].empty() || header.is_comment_column(column)) continue;
     return absl::InvalidArgumentError(
@@ -126,6 +146,7 @@ absl::Status check_id_columns(const CsvRow& row, const CsvHeader& header) {
 
 // Refuses a row whose quantity or status says that it is not one body to build.
 absl::Status check_single_body(const CsvRow& row, const CsvHeader& header,
+                               const ConstraintColumns& constraints,
                                const nlohmann::json& order) {
   if (order.is_null() || order.value("cancel", false)) return absl::OkStatus();
   const auto create_error = [&](std::size_t column, std::string_view advice) {
@@ -134,20 +155,25 @@ absl::Status check_single_body(const CsvRow& row, const CsvHeader& header,
         header.describe_cell(row.number, column), row.get_cell(column),
         advice));
   };
-  if (const auto column = find_quantity_column(header);
-      column && !row.get_cell(*column).empty() &&
-      parse_sequence_cell(row.cells[*column]) != 1U) {
-    return create_error(*column,
-                        "must be 1; give each body its own row and id");
+  for (const std::size_t column : constraints.quantities) {
+    if (!row.get_cell(column).empty() &&
+        parse_sequence_cell(row.cells[column]) != 1U) {
+      return create_error(column,
+                          "must be 1; give each body its own row and id");
+    }
   }
   static const RE2 kInactiveStatus(
-      "(?i)cancel(l?ed)?|deleted|void(ed)?|blocked|(on[ "
-      "_-]?)?hold|storniert|gesperrt");
-  if (const auto column = find_status_column(header);
-      column &&
-      RE2::FullMatch(std::string(row.get_cell(*column)), kInactiveStatus)) {
-    return create_error(
-        *column, "is no order to build; remove the row, set its column cancel");
+      fmt::format("(?i){}", kInactiveStatusPattern));
+  static const RE2 kUnsetFlag("(?i)|-|0|no?|nein|f(alse|alsch)?|null|none");
+  constexpr std::string_view kAdvice =
+      "is no order to build; remove the row, set its column cancel";
+  for (const std::size_t column : constraints.statuses) {
+    if (RE2::FullMatch(std::string(row.get_cell(column)), kInactiveStatus))
+      return create_error(column, kAdvice);
+  }
+  for (const std::size_t column : constraints.flags) {
+    if (!RE2::FullMatch(std::string(row.get_cell(column)), kUnsetFlag))
+      return create_error(column, kAdvice);
   }
   return absl::OkStatus();
 }
@@ -181,9 +207,11 @@ absl::StatusOr<bool> is_total_row(
     return true;
   }
   return absl::InvalidArgumentError(
-      fmt::format("{}: the row \"{}\" may be a sum or an order; remove the row "
-                  "or that cell",
-                  header.describe_cell(row.number, label_column), *first));
+      fmt::format("{}: \"{}\" labels a total row, but the row also has the "
+                  "order id=\"{:.40}\"; delete the row if it is a total, or "
+                  "clear that label if it is an order",
+                  header.describe_cell(row.number, label_column), *first,
+                  row.get_cell(columns.at("id"))));
 }
 
 }  // namespace
@@ -208,8 +236,10 @@ absl::StatusOr<nlohmann::json> parse_order_csv(std::string_view text,
     };
     return has_field("id") && (has_field("sequence") || has_field("cancel"));
   };
-  TWINWARP_RETURN_IF_ERROR(check_repeated_columns(header, columns));
-  TWINWARP_RETURN_IF_ERROR(check_other_columns(header, columns));
+  const ConstraintColumns constraints = find_constraint_columns(header);
+  TWINWARP_RETURN_IF_ERROR(
+      check_repeated_columns(header, columns, constraints));
+  TWINWARP_RETURN_IF_ERROR(check_other_columns(header, columns, constraints));
   nlohmann::json orders = nlohmann::json::array();
   absl::Status status;
   // The columns that have an integer in each order so far.
@@ -246,7 +276,7 @@ absl::StatusOr<nlohmann::json> parse_order_csv(std::string_view text,
       }
       order[field] = *value;
     }
-    status.Update(check_single_body(row, header, order));
+    status.Update(check_single_body(row, header, constraints, order));
     if (!order.is_null()) orders.push_back(std::move(order));
     if (orders.size() > max_count) {
       status = absl::InvalidArgumentError(

@@ -47,6 +47,11 @@ TEST(OrderCsvTest, ColumnsThatChangeTheMeaningOfARowAreErrors) {
   for (const auto& [text, expected] :
        {std::pair("Order,Seq,Model,Color,Quantity\nW,1,suv,red,25",
                   "(Quantity): \"25\" must be 1"),
+        {"id,seq,model,color,Qty,Units\nW,1,suv,red,1,5", "(Units)"},
+        {"id,seq,model,color,Lot Size\nW,1,suv,red,5", "(Lot Size)"},
+        {"id,seq,model,color,Deleted\nW,1,suv,red,yes", "(Deleted)"},
+        {"id,seq,model,color,On Hold\nW,1,suv,red,X", "(On Hold)"},
+        {"id,seq,model,color,Status,State\nW,1,suv,red,open,void", "(State)"},
         {"id,seq,Qty\nW,1,0", "\"0\" must be 1"},
         {"id,seq,model,color,status,status\nW,1,suv,red,open,void", "repeats"},
         {"id,seq,model,color,status\nW,1,suv,red,Cancel", "(status)"},
@@ -61,6 +66,7 @@ TEST(OrderCsvTest, UnambiguousHeaderWinsOverAnAlias) {
   for (const char* text :
        {"Body,VIN,Seq,Model,Color\nwagon,V1,1,suv,red",
         "id,seq,Model,Variant,Color\nV1,1,2027,suv,red",
+        "id,seq,model,color,Deleted,#Blocked\nV1,1,suv,red,no,yes",
         "id,seq,model,color,qty,status\nV1,1,suv,red,1,open"}) {
     EXPECT_EQ(parse_order_csv(text).value_or(nullptr),
               *parse_order_csv("id,seq,model,color\nV1,1,suv,red"))
@@ -81,7 +87,9 @@ TEST(OrderCsvTest, AmbiguousTablesAreErrors) {
   for (const auto& [text, expected] :
        {std::pair("ID,VIN,Seq,Model,Color\n77,V,3,suv,red", "row 1, column B"),
         {"VIN,Seq,Model,Color\nV,4,suv,red,true", "row 2, column E"},
-        {"Notes,VIN,Seq\n,V,4\nTotal,1,4", "row 3, column A"}}) {
+        {"Notes,VIN,Seq\n,V,4\nTotal,1,4", "row 3, column A"},
+        {"Notes,VIN,Seq\nTotal,1,4",
+         "total row, but the row also has the order id=\"1\""}}) {
     EXPECT_THAT(parse_order_csv(text).status().ToString(),
                 testing::HasSubstr(expected));
   }

@@ -1,6 +1,5 @@
 #include "plant/orders/evicted_orders.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "plant/orders/orders.h"
@@ -20,7 +19,8 @@ class EvictedOrdersTest : public testing::Test {
       for (const int batch_end = std::min(first + batch_size_, end);
            first < batch_end; ++first) {
         change["orders"].push_back(
-            {{"id", fmt::format("V{}", first % modulus_)},
+            {{"id", has_vins_ ? fmt::format("WVW{:07}", first)
+                              : fmt::format("V{}", first % modulus_)},
              {"sequence", (first + offset) % modulus_}});
       }
       plant_.add_changes(change.dump());
@@ -47,7 +47,8 @@ class EvictedOrdersTest : public testing::Test {
          {"name":"out","type":"sink"})")};
   Duration time_ = 0;
   int batch_size_ = 1000;
-  // At which both the ID and the sequence number wrap.
+  bool has_vins_ = false;
+  // At which the sequence number wraps, and the ID unless has_vins_.
   int modulus_ = std::numeric_limits<int>::max();
 };
 
@@ -130,21 +131,59 @@ TEST_F(EvictedOrdersTest, WholePlanThatEndsAtAWrappingValueIsNotBuiltAgain) {
   EXPECT_EQ(build_orders(5, 10005), 5);
 }
 
-// Known issue: A wrap of order sequences can be misjudged.
 TEST_F(EvictedOrdersTest, PlanThatEndsAtALimitIsResentInSeveralRequests) {
+  has_vins_ = true;
+  modulus_ = 10000;
   ASSERT_EQ(build_orders(0, 10000), 10000);
-  const int planned_count = build_orders(0, 1000);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(planned_count, 0), "planned_count");
+  EXPECT_EQ(build_orders(0, 10000), 0);
+  EXPECT_EQ(build_orders(0, 23000), 13000);
+  EXPECT_EQ(build_orders(0, 23010), 10);
 }
 
-// Known issue: A wrap of order sequences can be misjudged.
 TEST_F(EvictedOrdersTest, SequenceKeepsWrappingAfterOneHigherValue) {
   modulus_ = 10000;
   ASSERT_EQ(build_orders(0, 11000), 11000);
   plant_.add_changes(R"({"orders":[{"id":"Z","sequence":999999}]})");
   plant_.run_until(time_ += 2 * kSecond);
-  const int planned_count = build_orders(11000, 12000);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(planned_count, 1000), "planned_count");
+  EXPECT_EQ(build_orders(11000, 12000), 1000);
+}
+
+TEST_F(EvictedOrdersTest, HigherValueInTheFirstCycleAllowsTheWrap) {
+  modulus_ = 10000;
+  plant_.add_changes(R"({"orders":[{"id":"Z","sequence":999999}]})");
+  plant_.run_until(time_ += 2 * kSecond);
+  EXPECT_EQ(build_orders(0, 12000), 12000);
+}
+
+TEST_F(EvictedOrdersTest, HigherValueInARequestAcrossTheWrapIsLast) {
+  modulus_ = 10000;
+  ASSERT_EQ(build_orders(0, 29999), 29999);
+  plant_.add_changes(R"({"orders":[{"id":"V9999","sequence":9999},
+      {"id":"V0","sequence":0},{"id":"Z","sequence":20000}]})");
+  plant_.run_until(time_ + kMinute);
+  EXPECT_LT(get_order("V9999").end_time, get_order("V0").end_time);
+  EXPECT_LT(get_order("V0").end_time, get_order("Z").end_time);
+}
+
+TEST_F(EvictedOrdersTest, RequestsOfHalfACycleLoseNoOrder) {
+  modulus_ = 10000;
+  batch_size_ = 5000;
+  EXPECT_EQ(build_orders(0, 35000), 35000);
+  EXPECT_EQ(build_orders(30000, 35000), 0);
+}
+
+TEST_F(EvictedOrdersTest, LowPlannedOrdersAreResequencedWithinTheirCycle) {
+  plant_.add_changes(R"({"orders":[{"id":"A","sequence":0},
+      {"id":"B","sequence":1},{"id":"C","sequence":2},{"id":"D","sequence":3}]})");
+  plant_.run_until(kMillisecond)
+      .add_changes(
+          R"({"orders":[{"id":"Y","sequence":9998},{"id":"Z","sequence":9999}]})");
+  plant_.run_until(2 * kMillisecond)
+      .add_changes(
+          R"({"orders":[{"id":"B","sequence":2},{"id":"C","sequence":1}]})");
+  plant_.run_until(kMinute);
+  EXPECT_LT(get_order("C").end_time, get_order("B").end_time);
+  EXPECT_LT(get_order("B").end_time, get_order("D").end_time);
 }
 
 TEST_F(EvictedOrdersTest, ForgottenOrdersAreRejectedUntilTheyAreRenumbered) {

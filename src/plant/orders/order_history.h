@@ -14,6 +14,8 @@ namespace twinwarp::plant {
 inline constexpr std::size_t kFingerprintPageCount = 33;
 
 struct SequenceRange {
+  bool operator==(const SequenceRange&) const = default;
+
   void add_range(const SequenceRange& other) {
     min = std::min(min, other.min);
     max = std::max(max, other.max);
@@ -27,6 +29,8 @@ struct SequenceRange {
 struct OrderHistoryRecord {
   static constexpr RecordKind kKind = RecordKind::kOrderHistory;
 
+  bool operator==(const OrderHistoryRecord&) const = default;
+
   // Returns 0 unless the sequence wraps.
   std::uint32_t get_modulus() const {
     return std::ranges::count(kWrappingSequences, max_received_sequence) > 0
@@ -34,9 +38,15 @@ struct OrderHistoryRecord {
                : 0;
   }
 
-  // As the requests have it.
+  bool has_wrapped() const {
+    return get_modulus() != 0 && max_sequence > max_received_sequence;
+  }
+
+  // As the requests have it, without isolated values; see kMaxSequenceStep.
   std::uint32_t max_received_sequence = 0;
   std::uint32_t max_sequence = 0;
+  std::uint32_t last_isolated_sequence = 0;
+  std::uint32_t padding = 0;
   // The orders that were ignored because of their fingerprints.
   std::uint64_t suppressed_count = 0;
   // Of the orders whose fingerprints are deleted, and of each page.

@@ -67,6 +67,24 @@ RequestExtent consume_request_extent(std::string& text) {
   return {};
 }
 
+// Returns the highest limit that the sorted `sequences` approach and reach, or
+// else the lowest one among them.
+RequestExtent find_reached_limit(const std::vector<std::uint32_t>& sequences) {
+  RequestExtent extent;
+  for (const std::uint32_t limit : kWrappingSequences) {
+    if (limit > sequences.back()) break;
+    if (std::ranges::any_of(sequences, [&](std::uint32_t sequence) {
+          return are_sequences_adjacent(sequence, limit);
+        })) {
+      extent = {.limit = limit};
+    } else if (extent.limit == 0 &&
+               std::ranges::binary_search(sequences, limit)) {
+      extent = {.limit = limit, .is_limit_isolated = true};
+    }
+  }
+  return extent;
+}
+
 class OrderConverter {
  public:
   OrderConverter(const PlantDefinition& plant, Time time)
@@ -147,24 +165,25 @@ class OrderConverter {
 
   // Takes the entries of values_ that have one source.
   static void append_request_extents(auto first, auto end) {
-    const std::uint32_t max_sequence = std::prev(end)->first.second;
-    const auto index =
-        std::ranges::upper_bound(kWrappingSequences, max_sequence) -
-        kWrappingSequences.begin() - 1;
-    if (index < 0) return;
-    const std::uint32_t limit = kWrappingSequences[index];
-    const bool is_limit_isolated =
-        std::none_of(first, end, [&](const auto& entry) {
-          const std::uint32_t sequence = entry.first.second;
-          return sequence != limit && sequence >= limit - kMaxStepToLimit;
-        });
+    std::vector<std::uint32_t> sequences;
+    for (auto entry = first; entry != end; ++entry)
+      sequences.push_back(entry->first.second);
+    const RequestExtent extent = find_reached_limit(sequences);
+    const std::uint32_t limit = extent.limit;
+    if (limit == 0) return;
+    const auto index = std::ranges::find(kWrappingSequences, limit) -
+                       kWrappingSequences.begin();
+    // One isolated value may follow the limit.
+    if (sequences.back() > limit + kMaxSequenceStep) sequences.pop_back();
     bool wraps = false;
-    for (std::uint32_t next_sequence = max_sequence; end != first;) {
-      const std::uint32_t sequence = (--end)->first.second;
-      wraps |= max_sequence == limit && next_sequence - sequence > limit / 2;
+    for (std::uint32_t next_sequence = limit; end != first;) {
+      const std::uint32_t sequence = std::min((--end)->first.second, limit);
+      wraps |=
+          sequences.back() == limit && next_sequence - sequence > limit / 2;
       next_sequence = sequence;
-      if (sequence > limit / 2 || (is_limit_isolated && !wraps)) continue;
-      const char wrap_base = is_limit_isolated ? 'E' : 'A';
+      if (sequence > limit / 2 || (extent.is_limit_isolated && !wraps))
+        continue;
+      const char wrap_base = extent.is_limit_isolated ? 'E' : 'A';
       end->second.text += static_cast<char>((wraps ? wrap_base : 'a') + index);
     }
   }

@@ -23,9 +23,14 @@ inline constexpr std::size_t kMaxOrdersPerRequest = 10000;
 // A sequence whose highest value is one of these continues with low values.
 inline constexpr std::array<std::uint32_t, 4> kWrappingSequences = {
     9999, 32767, 65535, 99999};
-// Such a value is isolated if the next lower one is further away than this. It
-// then only puts its order last.
-inline constexpr std::uint32_t kMaxStepToLimit = 100;
+// A high value is isolated if no other one is within this distance. It then
+// only puts its order last, and neither starts nor ends the wrapping.
+inline constexpr std::uint32_t kMaxSequenceStep = 100;
+
+constexpr bool are_sequences_adjacent(std::uint32_t left, std::uint32_t right) {
+  return left != right &&
+         (left < right ? right - left : left - right) <= kMaxSequenceStep;
+}
 
 // Tells an order in the lower half of `limit` that its request, whose higher
 // sequences follow it, reaches `limit`.
@@ -35,7 +40,7 @@ struct RequestExtent {
   // The request ends at `limit` and has a gap of over half of that after this
   // order. Otherwise it is a plan that has not wrapped.
   bool wraps = false;
-  // Only an earlier request can have approached `limit`; see kMaxStepToLimit.
+  // Only an earlier request can have approached `limit`; see kMaxSequenceStep.
   bool is_limit_isolated = false;
 };
 
@@ -46,6 +51,8 @@ struct OrderChange {
   std::uint8_t variant = kNoAttribute;
   std::uint8_t color = kNoAttribute;
   RequestExtent extent;
+  // Set by unwrap_sequence.
+  std::uint32_t cycle_index = 0;
 };
 
 // Leaves OrderChange::sequence at 0.

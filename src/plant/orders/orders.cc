@@ -3,6 +3,7 @@
 #include "absl/container/flat_hash_set.h"
 #include "plant/flow/jobs.h"
 #include "plant/orders/evicted_orders.h"
+#include "plant/orders/sequence_wrap.h"
 #include "plant/tracking/directory.h"
 
 namespace twinwarp::plant {
@@ -85,65 +86,6 @@ void delay_source_part(Step& step, Duration delay = 1) {
       std::max(slot.ready_clock, step.get_core().work_clock + delay);
 }
 
-bool is_isolated_limit(std::uint32_t sequence, std::uint32_t max_received) {
-  return std::ranges::count(kWrappingSequences, sequence) > 0 &&
-         max_received < sequence - kMaxStepToLimit;
-}
-
-// Returns the highest sequence in the table, except for isolated limits.
-std::uint32_t find_max_sequence(const StateView& state) {
-  std::vector<std::uint32_t> sequences;
-  visit_orders(
-      state, [&](const Order& order) { sequences.push_back(order.sequence); });
-  std::ranges::sort(sequences);
-  std::uint32_t max_sequence = 0;
-  for (const std::uint32_t sequence : sequences) {
-    if (!is_isolated_limit(sequence, max_sequence)) max_sequence = sequence;
-  }
-  return max_sequence;
-}
-
-// Returns the value of Order::sequence for `change`. If the sequence wraps,
-// that is the nearest one to the highest so far. Evicts the order that had its
-// ID in the previous cycle.
-std::uint32_t unwrap_sequence(Step& step, const OrderChange& change) {
-  const std::optional<Order> former = OrderTable(step).find_order(change.id);
-  const auto stored = step.get_view().copy_record<OrderHistoryRecord>();
-  OrderHistoryRecord history = stored;
-  std::uint32_t& max_received = history.max_received_sequence;
-  if (max_received == 0) max_received = find_max_sequence(step.get_view());
-  if (is_isolated_limit(change.sequence, max_received)) return change.sequence;
-  if (!change.extent.is_limit_isolated ||
-      !is_isolated_limit(change.extent.limit, max_received))
-    max_received = std::max(max_received, change.extent.limit);
-  max_received = std::max(max_received, change.sequence);
-  history.max_sequence = std::max(history.max_sequence, max_received);
-  std::uint32_t sequence = change.sequence;
-  if (const std::uint32_t modulus = history.get_modulus(); modulus != 0) {
-    const bool is_whole_plan =
-        change.extent.limit == max_received && !change.extent.wraps;
-    const std::uint32_t bound =
-        history.max_sequence + (is_whole_plan ? 0 : modulus / 2);
-    sequence += (bound - sequence) / modulus * modulus;
-    if (former && former->sequence % modulus == change.sequence) {
-      // The low values of a request across the wrap arrive before the orders
-      // that would have evicted `former`.
-      if (change.extent.wraps && change.extent.limit == max_received &&
-          former->sequence < sequence &&
-          former->status != OrderStatus::kPlanned) {
-        OrderTable(step).erase_order(change.id);
-      } else {
-        sequence = former->sequence;
-      }
-    }
-  }
-  history.max_sequence = std::max(history.max_sequence, sequence);
-  if (history.max_sequence != stored.max_sequence ||
-      max_received != stored.max_received_sequence)
-    step.upsert_record<OrderHistoryRecord>() = history;
-  return sequence;
-}
-
 // Returns whether `change`, whose ID is not in the table, adds an order.
 bool admit_order(Step& step, const OrderChange& change) {
   if (has_order_fingerprint(step.get_view(), change.id, change.sequence)) {
@@ -188,7 +130,8 @@ void upsert_order(Step& step, const OrderChange& change) {
         .sequence = change.sequence,
         .variant = order.variant,
         .color = order.color,
-        .status = is_rejected ? OrderStatus::kRejected : OrderStatus::kPlanned};
+        .status = is_rejected ? OrderStatus::kRejected : OrderStatus::kPlanned,
+        .cycle_index = change.cycle_index};
   }
   copy_attributes(change, order);
   if (order == former) return;
@@ -269,9 +212,7 @@ void correct_attributes(Step& step, const Part& ordered) {
 void apply_order_change(Step& step, const OrderChange& change) {
   step.set_tracking_flag(kHasOrders, true);
   if (!change.is_cancelled) {
-    OrderChange unwrapped = change;
-    unwrapped.sequence = unwrap_sequence(step, change);
-    upsert_order(step, unwrapped);
+    upsert_order(step, unwrap_sequence(step, change));
   } else if (const auto order = OrderTable(step).find_order(change.id);
              order && order->status != OrderStatus::kStarted) {
     OrderTable(step).erase_order(change.id);

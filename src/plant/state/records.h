@@ -371,7 +371,9 @@ struct Order {
   // The number of later orders that have started.
   std::uint8_t overtaken_count = 0;
   // Of the generated ID with which its body started in a plant with readers.
-  std::uint64_t serial_number : 62 = 0;
+  std::uint64_t serial_number : 43 = 0;
+  // How many times `sequence` includes the modulus of a sequence that wraps.
+  std::uint64_t cycle_index : 19 = 0;
   std::uint64_t has_serial_number : 1 = 0;
   // Whether a reader has identified that body since.
   std::uint64_t is_sighted : 1 = 0;

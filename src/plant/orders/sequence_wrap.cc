@@ -1,0 +1,151 @@
+#include "plant/orders/sequence_wrap.h"
+
+#include <algorithm>
+#include <limits>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "plant/orders/evicted_orders.h"
+#include "plant/orders/orders.h"
+
+namespace twinwarp::plant {
+namespace {
+
+// That of the highest of kWrappingSequences.
+constexpr std::size_t kMaxJobNumberDigitCount = 5;
+
+// Whether `id` may wrap with the sequence, unlike a VIN.
+bool is_job_number(const PartId& id) {
+  const std::string text = id.format_text();
+  return text.size() - (text.find_last_not_of("0123456789") + 1) <=
+         kMaxJobNumberDigitCount;
+}
+
+bool is_sequence_isolated(const OrderHistoryRecord& history,
+                          std::uint32_t sequence) {
+  return sequence >
+             std::uint64_t{history.max_received_sequence} + kMaxSequenceStep &&
+         (history.has_wrapped() ||
+          !are_sequences_adjacent(sequence, history.last_isolated_sequence));
+}
+
+void record_sequence(OrderHistoryRecord& history, std::uint32_t sequence) {
+  if (is_sequence_isolated(history, sequence)) {
+    history.last_isolated_sequence = sequence;
+  } else {
+    history.max_received_sequence =
+        std::max(history.max_received_sequence, sequence);
+  }
+}
+
+// Returns the history of `state` after the reception of `change`.
+OrderHistoryRecord compute_order_history(const StateView& state,
+                                         const OrderChange& change) {
+  auto history = state.copy_record<OrderHistoryRecord>();
+  if (history.max_received_sequence == 0 &&
+      history.last_isolated_sequence == 0) {
+    // The table may be older than the history.
+    std::vector<std::uint32_t> sequences;
+    visit_orders(state, [&](const Order& order) {
+      sequences.push_back(order.sequence);
+    });
+    std::ranges::sort(sequences);
+    for (const std::uint32_t sequence : sequences)
+      record_sequence(history, sequence);
+  }
+  const RequestExtent& extent = change.extent;
+  if (extent.wraps && !history.has_wrapped() &&
+      !(extent.is_limit_isolated &&
+        is_sequence_isolated(history, extent.limit))) {
+    history.max_received_sequence =
+        std::max(history.max_received_sequence, extent.limit);
+  }
+  record_sequence(history, change.sequence);
+  history.max_sequence =
+      std::max(history.max_sequence, history.max_received_sequence);
+  return history;
+}
+
+// Returns the highest sequence within half a cycle of the next order to start.
+std::uint32_t compute_plan_bound(const OrderTable& table,
+                                 const OrderHistoryRecord& history) {
+  std::uint32_t next_sequence = history.max_sequence + 1;
+  if (const auto order = table.find_first_planned_order())
+    next_sequence = std::min(next_sequence, order->sequence);
+  return next_sequence + history.get_modulus() / 2 - 1;
+}
+
+// Returns the cycle of `change` if it repeats no order.
+std::uint32_t find_nearest_cycle(const OrderTable& table,
+                                 const OrderHistoryRecord& history,
+                                 const OrderChange& change) {
+  const std::uint32_t modulus = history.get_modulus();
+  if (change.sequence >= modulus) {
+    return std::min(
+               history.max_sequence,
+               std::numeric_limits<std::uint32_t>::max() - change.sequence) /
+           modulus;
+  }
+  const RequestExtent& extent = change.extent;
+  std::uint32_t bound = history.max_sequence + modulus / 2;
+  if (!extent.wraps && extent.limit >= modulus - 1) {
+    bound = history.max_sequence;
+  } else if (!history.has_wrapped() && extent.limit != modulus - 1) {
+    bound = compute_plan_bound(table, history);
+  }
+  return (std::max(bound, change.sequence) - change.sequence) / modulus;
+}
+
+// Requires: the sequence wraps.
+std::uint32_t assign_cycle(Step& step, const OrderHistoryRecord& history,
+                           const OrderChange& change) {
+  OrderTable table(step);
+  const std::uint32_t modulus = history.get_modulus();
+  const std::uint32_t cycle_index = find_nearest_cycle(table, history, change);
+  const auto get_sequence = [&](std::uint32_t index) {
+    return change.sequence + index * modulus;
+  };
+  const bool may_return = change.sequence < modulus && is_job_number(change.id);
+  const std::optional<Order> former = table.find_order(change.id);
+  if (former && former->sequence == get_sequence(former->cycle_index)) {
+    // Only new orders evict others, and they may follow in this request.
+    const bool is_evictable =
+        (change.extent.wraps && change.extent.limit == modulus - 1) ||
+        (table.count_ended_orders() > kMaxEndedOrderCount &&
+         get_sequence(cycle_index) <= compute_plan_bound(table, history));
+    if (!may_return || !is_evictable || former->cycle_index >= cycle_index ||
+        former->status == OrderStatus::kPlanned) {
+      return former->cycle_index;
+    }
+    table.erase_order(change.id);
+  } else if (!former && !may_return) {
+    const std::uint32_t cycle_count =
+        std::min<std::uint32_t>(cycle_index, kEvictedOrderCount / modulus + 2);
+    for (std::uint32_t index = cycle_index - cycle_count; index < cycle_index;
+         ++index) {
+      if (has_order_fingerprint(step.get_view(), change.id,
+                                get_sequence(index)))
+        return index;
+    }
+  }
+  return cycle_index;
+}
+
+}  // namespace
+
+OrderChange unwrap_sequence(Step& step, OrderChange change) {
+  OrderHistoryRecord history = compute_order_history(step.get_view(), change);
+  if (const std::uint32_t modulus = history.get_modulus(); modulus != 0) {
+    const bool is_isolated = change.sequence >= modulus;
+    change.cycle_index = assign_cycle(step, history, change);
+    change.sequence += change.cycle_index * modulus;
+    if (!is_isolated)
+      history.max_sequence = std::max(history.max_sequence, change.sequence);
+  }
+  if (history != step.get_view().copy_record<OrderHistoryRecord>())
+    step.upsert_record<OrderHistoryRecord>() = history;
+  return change;
+}
+
+}  // namespace twinwarp::plant
