@@ -66,6 +66,11 @@ That alone failed `bench/gateway_outage.py`: a stopped station sends no completi
 and a restore marks all sources at one time, so the time alone cannot group them. The marks of one LP and time now end together. With that, under the reference
 load and with an outage of 10 minutes, history had 18,765,263 readings and the archive 288,526, each once, and the digests and KPIs of `restate` and `simulate` were equal.
 
+## Unarchived readings of the bridge
+
+The bridge acknowledges the message of a late reading that is not archived, since an unacknowledged one stops its markers and its hold. At first it kept
+that reading only in memory, and a restart lost it. Now the acknowledgement waits until the reading is synced in the state file.
+
 ## Limits
 
 - An LP keeps its marks in a restatement if none of its marked sensors has a late reading. One such reading ends them all, also if the forwarded buffer was incomplete.

@@ -71,6 +71,7 @@ MessageReader::MessageReader(const BridgeOptions& options,
                     arrival.subscription_id());
   }
   if (state.watermark() != 0) saved_watermark_ = state.watermark();
+  loaded_state_ = std::move(state);
 }
 
 std::uint64_t MessageReader::get_options_hash() const {
@@ -127,16 +128,19 @@ MqttDecoder::Result MessageReader::finish_batch(Time deadline,
   return result;
 }
 
-absl::Status MessageReader::save_state(std::optional<Time> watermark) {
+absl::Status MessageReader::save_state(std::optional<Time> watermark,
+                                       pb::MqttState state) {
   const bool is_snapshot = file_.needs_snapshot();
-  pb::MqttState state;
+  const bool has_caller_changes = state.ByteSizeLong() > 0;
+  needs_durable_save_ |= !state.unarchived_readings().empty();
   decoder_.export_state(is_snapshot, state);
   arrivals_.export_state(is_snapshot, state);
   if (!watermark) watermark = saved_watermark_;
   if (is_snapshot) {
     state.set_options_hash(compute_options_hash(options_));
-  } else if (state.sensors().empty() && state.bindings().empty() &&
-             state.arrivals().empty() && watermark == saved_watermark_) {
+  } else if (!has_caller_changes && state.sensors().empty() &&
+             state.bindings().empty() && state.arrivals().empty() &&
+             watermark == saved_watermark_) {
     return absl::OkStatus();
   }
   saved_watermark_ = watermark;

@@ -38,9 +38,15 @@ class MessageReader {
   MqttDecoder::Result finish_batch(Time deadline, MqttDecoder::Times times);
 
   // Call this before the readings are sent. The cluster has `watermark`.
-  absl::Status save_state(std::optional<Time> watermark);
+  // `state` has the caller's fields: all if needs_snapshot, else their changes.
+  absl::Status save_state(std::optional<Time> watermark,
+                          pb::MqttState state = {});
+  bool needs_snapshot() const { return file_.needs_snapshot(); }
 
-  // The last argument of save_state, also of an earlier run.
+  // Returns the caller's fields of an earlier run, once.
+  pb::MqttState take_loaded_state() { return std::move(loaded_state_); }
+
+  // The last `watermark` of save_state, also of an earlier run.
   std::optional<Time> get_saved_watermark() const { return saved_watermark_; }
 
   // Of the last message with QoS 1 of an earlier run.
@@ -71,6 +77,7 @@ class MessageReader {
   ArrivalLog arrivals_;
   CopyDetector copies_;
   BridgeStateFile file_;
+  pb::MqttState loaded_state_;
   std::optional<Time> saved_watermark_;
   std::optional<Time> saved_arrival_time_;
   // Of the current batch, without markers.

@@ -82,6 +82,10 @@ class MqttBridge {
     writer_.set_deferral_handler(
         std::bind_front(&MqttBridge::handle_deferral, this));
     client_.start_routing(list_sensor_lps(plant));
+    const pb::MqttState state = reader_.take_loaded_state();
+    if (state.has_delivers_copies())
+      saved_delivers_copies_ = state.delivers_copies();
+    pending_.import_state(state);
     signals_.async_wait([this](auto... /*result*/) { is_stopping_ = true; });
   }
 
@@ -169,7 +173,7 @@ class MqttBridge {
     return broker;
   }
 
-  MqttOptions create_session_options() {
+  MqttOptions create_session_options() const {
     MqttOptions broker = create_client_options();
     broker.topic_filters.insert(broker.topic_filters.end(),
                                 options_.will_filters.begin(),
@@ -180,17 +184,17 @@ class MqttBridge {
         broker.optional_filters.push_back(*wider_filter);
       }
     }
-    if (!delivers_copies_.ok() && allows_second_connection_.value_or(true)) {
-      delivers_copies_ = probe_delivers_copies(broker, marker_topic_);
-    }
     broker.uses_subscription_ids = delivers_copies_.value_or(false);
     return broker;
   }
 
   absl::Status run_session() {
+    if (!allows_second_connection_) {
+      start_trial();
+    } else if (*allows_second_connection_) {
+      probe_broker();
+    }
     const MqttOptions broker = create_session_options();
-    if (!allows_second_connection_)
-      trial_connection_ = open_second_connection(broker);
     TWINWARP_ASSIGN_OR_RETURN(session_, MqttSession::connect_to_broker(broker));
     is_new_session_ = true;
     for (bool was_subscribed = false; is_running();) {
@@ -290,6 +294,33 @@ class MqttBridge {
     }
   }
 
+  // Deletes the session of the second connection.
+  void probe_broker() {
+    if (delivers_copies_.ok()) return;
+    delivers_copies_ =
+        probe_delivers_copies(create_client_options(), marker_topic_);
+  }
+
+  // A broker that derives the client ID from the login gives both connections
+  // one session. So an existing session stays until the trial has ended.
+  void start_trial() {
+    const MqttOptions broker = create_client_options();
+    trial_connection_ = open_second_connection(broker, /*is_persistent=*/true);
+    if (trial_connection_.ok() && !(*trial_connection_)->is_resumed()) {
+      (*trial_connection_)->acknowledge_and_disconnect();
+      probe_broker();
+      trial_connection_ =
+          open_second_connection(broker, /*is_persistent=*/false);
+    } else if (!delivers_copies_.ok() && saved_delivers_copies_) {
+      delivers_copies_ = *saved_delivers_copies_;
+    } else if (!delivers_copies_.ok()) {
+      delivers_copies_ = trial_connection_.ok()
+                             ? absl::FailedPreconditionError(
+                                   "it would delete an existing session")
+                             : trial_connection_.status();
+    }
+  }
+
   bool is_trial_connection_open() {
     return trial_connection_.ok() &&
            (*trial_connection_)->receive_messages(kBrokerPollTimeout).ok();
@@ -297,13 +328,20 @@ class MqttBridge {
 
   void finish_trial(bool allows_second_connection) {
     allows_second_connection_ = allows_second_connection;
-    if (trial_connection_.ok())
+    const bool was_resumed =
+        trial_connection_.ok() && (*trial_connection_)->is_resumed();
+    if (trial_connection_.ok() && !was_resumed)
       (*trial_connection_)->acknowledge_and_disconnect();
     trial_connection_ = absl::CancelledError();
+    // A crash in start_trial has left that session, and a clean start ends it.
+    if (was_resumed && allows_second_connection) {
+      open_second_connection(create_client_options(), /*is_persistent=*/false)
+          .IgnoreError();
+    }
   }
 
   void publish_outbound_messages() {
-    if (allows_second_connection_.value_or(true))
+    if (allows_second_connection_.value_or(false))
       return outbound_.flush_messages();
     const absl::Status status = outbound_.publish_in_session(*session_);
     if (!status.ok()) warnings_.log_warning(std::string(status.message()));
@@ -312,10 +350,12 @@ class MqttBridge {
   void start_connection() {
     // A broker that derives the client ID from the login has closed the trial
     // connection. There, each second connection would delete the session.
-    if (!allows_second_connection_) {
-      finish_trial(trial_connection_.ok()
-                       ? is_trial_connection_open()
-                       : !absl::IsPermissionDenied(trial_connection_.status()));
+    if (!allows_second_connection_ &&
+        (trial_connection_.ok() ||
+         absl::IsPermissionDenied(trial_connection_.status()))) {
+      // Only the first connection's session has subscriptions.
+      finish_trial(is_trial_connection_open() &&
+                   !(*trial_connection_)->has_received_message());
     }
     // The broker may have restarted together with the bridge.
     const bool follows_outage = has_lost_broker_ || session_->is_resumed();
@@ -447,9 +487,17 @@ class MqttBridge {
   void save_state() {
     const Time now = clock_.get_monotonic_time();
     if (now < next_save_time_) return;
+    pb::MqttState state;
+    pending_.export_state(reader_.needs_snapshot(), state);
+    const std::optional<bool> former = saved_delivers_copies_;
+    if (delivers_copies_.ok()) saved_delivers_copies_ = *delivers_copies_;
+    if (saved_delivers_copies_ &&
+        (reader_.needs_snapshot() || saved_delivers_copies_ != former)) {
+      state.set_delivers_copies(*saved_delivers_copies_);
+    }
     const absl::Status status =
-        reader_.save_state(writer_.get_decided_watermark());
-    if (status.ok()) return;
+        reader_.save_state(writer_.get_decided_watermark(), std::move(state));
+    if (status.ok()) return pending_.confirm_save();
     next_save_time_ = now + WarningLog::kInterval;
     fmt::print(stderr, "mqtt-bridge: --state-file: {}\n",
                std::string(status.message()));
@@ -583,6 +631,8 @@ class MqttBridge {
   const std::string marker_topic_ = get_marker_topic(options_);
   plant::PlantDefinition& plant_;
   absl::StatusOr<bool> delivers_copies_;
+  // For a start at which the probe would delete the session.
+  std::optional<bool> saved_delivers_copies_;
   SystemClock clock_;
   MessageReader reader_;
   SensorTracker& tracker_ = reader_.get_decoder().get_tracker();

@@ -87,6 +87,7 @@ class MqttSession {
   bool is_subscribed() const { return suback_count_ == filters_.size(); }
   // The same, or whether it sends the backlog that precedes those answers.
   bool is_delivering() const { return is_subscribed() || has_message_; }
+  bool has_received_message() const { return has_message_; }
 
  private:
   explicit MqttSession(MqttOptions options);

@@ -60,8 +60,10 @@ absl::StatusOr<std::unique_ptr<MqttSession>> connect_and_wait(
 }  // namespace
 
 absl::StatusOr<std::unique_ptr<MqttSession>> open_second_connection(
-    const MqttOptions& options) {
-  return connect_and_wait(create_probe_options(options));
+    const MqttOptions& options, bool is_persistent) {
+  MqttOptions probe_options = create_probe_options(options);
+  probe_options.is_persistent = is_persistent;
+  return connect_and_wait(probe_options);
 }
 
 OutboundPublisher::OutboundPublisher(const MqttOptions& options,

@@ -14,9 +14,10 @@
 namespace twinwarp {
 
 // Opens the second connection of the bridge with `options`, and blocks until
-// the broker has accepted it.
+// the broker has accepted it. Unless `is_persistent`, the broker deletes the
+// session that it has for that connection.
 absl::StatusOr<std::unique_ptr<MqttSession>> open_second_connection(
-    const MqttOptions& options);
+    const MqttOptions& options, bool is_persistent);
 
 // Publishes the refusals and the Sparkplug commands of a bridge. A broker may
 // disconnect a client whose message it denies, so this has its own connection

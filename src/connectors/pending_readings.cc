@@ -1,5 +1,8 @@
 #include "connectors/pending_readings.h"
 
+#include "absl/container/flat_hash_set.h"
+#include "formats/mqtt/mqtt_reading.h"
+
 namespace twinwarp {
 
 void PendingReadings::add_readings(const std::string& topic,
@@ -20,18 +23,63 @@ void PendingReadings::remove_readings(
     Message& message = messages_.at(reading.context);
     if (message.blocks_acknowledgement) --blocking_count_;
     if (--message.reading_count == 0) messages_.erase(reading.context);
+    if (detached_readings_.erase(reading.context) > 0 &&
+        reading.context <= saved_context_) {
+      archived_contexts_.push_back(reading.context);
+    }
   }
 }
 
 bool PendingReadings::detach_reading(OutgoingReading& reading) {
   if (is_detached(reading) || count_ >= options_.max_count / 2) return false;
-  Message message{
-      .topic = get_topic(reading), .reading_count = 1, .is_detached = true};
+  std::string topic = get_topic(reading);
   remove_readings({&reading, 1});
-  reading.context = ++last_context_;
-  messages_[reading.context] = std::move(message);
-  ++count_;
+  reading.context = add_detached_reading(std::move(topic), reading.reading);
   return true;
+}
+
+void PendingReadings::import_state(const pb::MqttState& state) {
+  const absl::flat_hash_set<std::uint64_t> archived_ids(
+      state.archived_ids().begin(), state.archived_ids().end());
+  for (const pb::MqttUnarchivedReading& stored : state.unarchived_readings()) {
+    if (archived_ids.contains(stored.id())) continue;
+    const Reading decoded = decode_mqtt_reading(stored.reading(), 0);
+    const NamedReading reading{stored.reading().sensor(), decoded.time,
+                               decoded.sequence, decoded.value};
+    options_.send_reading(
+        {reading, add_detached_reading(stored.topic(), reading)});
+  }
+}
+
+void PendingReadings::export_state(bool is_snapshot,
+                                   pb::MqttState& state) const {
+  for (auto entry =
+           detached_readings_.upper_bound(is_snapshot ? 0 : saved_context_);
+       entry != detached_readings_.end(); ++entry) {
+    const auto& [context, reading] = *entry;
+    pb::MqttUnarchivedReading& stored = *state.add_unarchived_readings();
+    stored.set_id(context);
+    stored.set_topic(messages_.at(context).topic);
+    *stored.mutable_reading() =
+        encode_mqtt_reading({reading.time, 0, reading.sequence, reading.value});
+    stored.mutable_reading()->set_sensor(reading.sensor);
+  }
+  if (is_snapshot) return;
+  state.mutable_archived_ids()->Add(archived_contexts_.begin(),
+                                    archived_contexts_.end());
+}
+
+void PendingReadings::confirm_save() {
+  saved_context_ = last_context_;
+  archived_contexts_.clear();
+}
+
+std::uint64_t PendingReadings::add_detached_reading(std::string topic,
+                                                    NamedReading reading) {
+  messages_[++last_context_] = {.topic = std::move(topic), .reading_count = 1};
+  detached_readings_.emplace(last_context_, std::move(reading));
+  ++count_;
+  return last_context_;
 }
 
 bool PendingReadings::send_kept_readings() {

@@ -9,6 +9,7 @@
 
 #include "absl/container/flat_hash_map.h"
 #include "client/reading_writer.h"
+#include "formats/mqtt_state.pb.h"
 
 namespace twinwarp {
 
@@ -39,26 +40,36 @@ class PendingReadings {
   }
   void remove_readings(std::span<const OutgoingReading> decided_readings);
   // Lets the message of a refused `reading` be acknowledged while that waits
-  // for the late archive. Returns false if it is detached already, or if the
-  // buffer is half full.
+  // for the late archive, once it is saved. Returns false if it is detached
+  // already, or if the buffer is half full.
   bool detach_reading(OutgoingReading& reading);
   bool is_detached(const OutgoingReading& reading) const {
-    return messages_.at(reading.context).is_detached;
+    return detached_readings_.contains(reading.context);
   }
+
+  // Sends the detached readings of an earlier run.
+  void import_state(const pb::MqttState& state);
+  // Adds the detached readings, or their changes since confirm_save.
+  void export_state(bool is_snapshot, pb::MqttState& state) const;
+  // Call this once the exported readings are durable.
+  void confirm_save();
 
   // Sends the last readings that a full buffer has kept, if there is room.
   // Returns false while there are any; the watermark must wait for them.
   bool send_kept_readings();
 
   bool is_empty() const { return count_ == 0; }
-  bool blocks_acknowledgement() const { return blocking_count_ > 0; }
+  bool blocks_acknowledgement() const {
+    return blocking_count_ > 0 ||
+           detached_readings_.upper_bound(saved_context_) !=
+               detached_readings_.end();
+  }
 
  private:
   struct Message {
     std::string topic;
     bool blocks_acknowledgement = false;
     std::size_t reading_count = 0;
-    bool is_detached = false;
   };
 
   struct KeptReading {
@@ -69,13 +80,21 @@ class PendingReadings {
 
   void send_readings(const std::string& topic, bool blocks_acknowledgement,
                      std::vector<NamedReading> readings);
+  // Returns the context of `reading`.
+  std::uint64_t add_detached_reading(std::string topic, NamedReading reading);
   void keep_reading(const std::string& topic, NamedReading reading);
 
   Options options_;
   // By OutgoingReading::context.
   absl::flat_hash_map<std::uint64_t, Message> messages_;
   std::map<std::string, KeptReading> kept_readings_by_sensor_;
+  // By context.
+  std::map<std::uint64_t, NamedReading> detached_readings_;
+  // Of the saved readings that are decided since the last confirm_save.
+  std::vector<std::uint64_t> archived_contexts_;
   std::uint64_t last_context_ = 0;
+  // The value of last_context_ at the last confirm_save.
+  std::uint64_t saved_context_ = 0;
   std::size_t count_ = 0;
   std::size_t blocking_count_ = 0;
 };

@@ -33,5 +33,32 @@ TEST(PendingReadingsTest, FullBufferReportsTheGapAndKeepsTheLastValue) {
   EXPECT_EQ(pending.get_topic(sent[4]), "p/a");
 }
 
+TEST(PendingReadingsTest, DetachedReadingIsSavedBeforeItsAcknowledgement) {
+  std::vector<OutgoingReading> sent;
+  const PendingReadings::Options options{
+      10, [&](OutgoingReading reading) { sent.push_back(std::move(reading)); }};
+  PendingReadings pending(options);
+  const NamedReading late{"b", 2, 3, Value::from_string("B1")};
+  pending.add_readings("p/a", true, {{"a", 1}, late});
+  for (OutgoingReading& reading : sent)
+    ASSERT_TRUE(pending.detach_reading(reading));
+  EXPECT_TRUE(pending.blocks_acknowledgement());
+
+  pb::MqttState state;
+  pending.export_state(false, state);
+  pending.confirm_save();
+  EXPECT_FALSE(pending.blocks_acknowledgement());
+  pending.remove_readings(std::span(sent).first(1));
+  pending.export_state(false, state);
+
+  sent.clear();
+  PendingReadings restarted(options);
+  restarted.import_state(state);
+  ASSERT_EQ(sent.size(), 1);
+  EXPECT_EQ(sent[0].reading, late);
+  EXPECT_EQ(restarted.get_topic(sent[0]), "p/a");
+  EXPECT_TRUE(restarted.is_detached(sent[0]));
+}
+
 }  // namespace
 }  // namespace twinwarp

@@ -78,8 +78,6 @@ def test_refusals_keep_the_session_of_a_single_client_id(cluster, single_id_brid
     assert_stored_once(cluster, readings)
 
 
-# Known issue: A broker that assigns client IDs loses messages at a bridge's start.
-@pytest.mark.xfail(raises=AssertionError, strict=True)
 def test_restart_keeps_the_session_of_a_single_client_id(cluster, single_id_bridge):
     peer, bridge = single_id_bridge
     bridge.stop()

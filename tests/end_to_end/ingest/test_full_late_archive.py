@@ -33,7 +33,7 @@ def count_late_readings(cluster):
     return cluster.send_until_decided("GET", "/v1/late-readings").body.count(b"\n")
 
 
-def test_bridge_keeps_its_hold(tmp_path):
+def test_bridge_keeps_its_hold_and_the_reading_through_a_crash(tmp_path):
     with (
         run_cluster_with_full_archive(tmp_path) as cluster,
         run_broker(tmp_path) as broker,
@@ -47,6 +47,8 @@ def test_bridge_keeps_its_hold(tmp_path):
         assert export_readings(cluster, readings[0][1], readings[-1][1]) == readings
         assert list_holding_sources(cluster) == {"mqtt"}
 
+        bridge.kill()
+        bridge.start()
         cluster.disks[0].free_disk_space()
         wait_until(lambda: count_late_readings(cluster) == 1)
         assert bridge.stop()["refused"] == 1
