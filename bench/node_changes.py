@@ -1,10 +1,11 @@
-"""Measures the commit lag through drains, a node's repair, or edits of the plant.
+"""Measures the commit lag through drains, a repair, edits or changes of the settings.
 
 Prints one JSON line for each phase. For `repair`, erase the data directory of a
-node and restart it while this runs. Run `twinwarp feed` beside each.
+node and restart it while this runs. Each needs a feed; see --rate.
 """
 
 import argparse
+import contextlib
 import json
 import time
 from typing import Any, Callable
@@ -12,6 +13,7 @@ from typing import Any, Callable
 from commit_sampler import CommitSampler
 from harness.client import MILLISECOND, SECOND, Client, get_time
 from harness.deployment import add_deployment_options, open_deployment
+from harness.feed import run_feed
 from percentiles import compute_percentiles
 
 Status = dict[str, Any]
@@ -105,13 +107,37 @@ def measure_edits(client: Client, sampler: CommitSampler) -> None:
         report_phase(sampler, f"revision {revision}", start)
 
 
+def measure_settings(client: Client, sampler: CommitSampler) -> None:
+    """Each change starts an epoch in which nothing else differs."""
+    stalls, lags = [], []
+    for index in range(30):
+        start = get_time()
+        change = {"max_hold": f"{60 + index}s"}
+        reply = client.send_request("PATCH", "/v1/settings", change)
+        assert reply.status == 200, reply
+        # Not a multiple of the feed's flush interval.
+        time.sleep(0.717)
+        end = start + 600 * MILLISECOND
+        stalls.append(sampler.list_stalls(start, end)[0][0])
+        lags.append(max(lag for _, lag in sampler.list_known_lags(start, end)))
+    report = {
+        "phase": "settings",
+        "stall_ms": compute_percentiles(stalls, MILLISECOND),
+        "max_lag_ms": compute_percentiles(lags, MILLISECOND),
+    }
+    print(json.dumps(report), flush=True)
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("change", choices=["drain", "repair", "edit"])
+    parser.add_argument("change", choices=["drain", "repair", "edit", "settings"])
+    parser.add_argument("--rate", type=int, help="starts a feed with these readings/s")
     parser.add_argument("--drained-nodes", type=int, nargs="+", default=[1, 2, 3])
     add_deployment_options(parser, remote=True)
     options = parser.parse_args()
-    with open_deployment(options) as deployment:
+    with open_deployment(options) as deployment, contextlib.ExitStack() as stack:
+        if options.rate:
+            stack.enter_context(run_feed(deployment.endpoints, options.rate))
         client = Client(deployment.endpoints)
         with CommitSampler(deployment.endpoints) as sampler:
             start = get_time()
@@ -121,6 +147,8 @@ def main() -> None:
                 return measure_repair(client, sampler)
             if options.change == "edit":
                 return measure_edits(client, sampler)
+            if options.change == "settings":
+                return measure_settings(client, sampler)
             for node in options.drained_nodes:
                 measure_drain(client, sampler, node)
 
