@@ -12,14 +12,36 @@ namespace twinwarp {
 
 Proposer::Proposer(const NodeContext& context, ClockObserver on_clock_sample,
                    std::uint64_t minimum_ballot,
-                   std::function<void()> on_elected)
+                   std::function<void()> on_elected,
+                   std::optional<Handover> handover)
     : context_(context),
       on_clock_sample_(std::move(on_clock_sample)),
       on_elected_(std::move(on_elected)),
+      handover_(std::move(handover)),
       highest_ballot_(minimum_ballot),
       crash_vector_(create_crash_vector(context.voters)) {
+  if (handover_ && handover_->value.version().ballot() >= minimum_ballot) {
+    highest_ballot_ = handover_->value.version().ballot();
+    start_prepare();
+    return;
+  }
+  handover_.reset();
   // The poll keeps a node that hears nobody from deposing a live coordinator.
   request_grants(Phase::kPoll, pb::PollRequest());
+}
+
+std::optional<Proposer::Handover> Proposer::create_handover() const {
+  const Time oldest_time = context_.clock.get_monotonic_time() -
+                           2 * context_.get_heartbeat_interval();
+  std::uint32_t supporter_count = 0;
+  Handover handover{value_, state_, waiters_.empty()};
+  for (const auto& [voter, link] : voters_) {
+    if (link.request_time >= oldest_time) ++supporter_count;
+    if (link.has_state) handover.voters_with_state.insert(voter);
+  }
+  if (has_failed_ || supporter_count < context_.get_quorum_size())
+    return std::nullopt;
+  return handover;
 }
 
 void Proposer::tick() {
@@ -177,16 +199,14 @@ void Proposer::start_prepare() {
   while (context_.voters.get_node(ballot_) != context_.get_index()) ++ballot_;
   pb::PrepareRequest request;
   request.set_ballot(ballot_);
+  if (handover_) request.set_previous_ballot(highest_ballot_);
   request_grants(Phase::kPrepare, request);
 }
 
-void Proposer::start_accept() {
+void Proposer::adopt_newest_value() {
   const pb::RegisterValue* newest = nullptr;
-  std::set<NodeIndex> skipped_voters;
   for (const auto& [voter, link] : voters_) {
     if (!link.grant) continue;
-    skipped_voters.insert(link.grant->skipped_voters().begin(),
-                          link.grant->skipped_voters().end());
     const pb::RegisterValue& value = link.grant->voter().value();
     if (newest == nullptr ||
         get_order(value.version()) > get_order(newest->version())) {
@@ -196,20 +216,41 @@ void Proposer::start_accept() {
   TWINWARP_CHECK(newest != nullptr);
   TWINWARP_CHECK(newest->version().ballot() < ballot_);
   state_ = newest->state();
-  for (const NodeIndex voter : skipped_voters) {
-    if (!is_declared_lost(state_, voter))
-      *state_.add_lost_nodes() = create_lost_node(state_, voter);
-  }
   value_.set_commit_time(newest->commit_time());
   *value_.mutable_batch_counts() = newest->batch_counts();
   if (newest->has_lowest_watermark()) {
     value_.set_lowest_watermark(newest->lowest_watermark());
   }
+}
+
+void Proposer::start_accept() {
+  // No voter of the quorum has promised a ballot between the handover's and
+  // this one, so no other node has written since.
+  if (handover_) {
+    value_.Swap(&handover_->value);
+    state_.Swap(&handover_->state);
+  } else {
+    adopt_newest_value();
+  }
+  const int lost_count = state_.lost_nodes_size();
+  for (auto& [voter, link] : voters_) {
+    const pb::VoterReply& grant =
+        link.grant ? *link.grant : pb::VoterReply::default_instance();
+    for (const NodeIndex skipped : grant.skipped_voters()) {
+      if (!is_declared_lost(state_, skipped))
+        *state_.add_lost_nodes() = create_lost_node(state_, skipped);
+    }
+    link = {.has_state =
+                handover_ && handover_->voters_with_state.contains(voter)};
+  }
   value_.mutable_version()->set_ballot(ballot_);
   phase_ = Phase::kAccept;
   phase_start_time_ = context_.get_running_time();
-  for (auto& [voter, link] : voters_) link = {};
-  write_state([](pb::ControlState&) {}, std::move(on_elected_));
+  if (!handover_ || state_.lost_nodes_size() > lost_count)
+    return write_state([](pb::ControlState&) {}, std::move(on_elected_));
+  if (!handover_->is_chosen) return confirm_leadership(std::move(on_elected_));
+  confirm_leadership([] {});
+  on_elected_();
 }
 
 void Proposer::send_accept(NodeIndex voter) {
@@ -234,11 +275,12 @@ void Proposer::send_accept(NodeIndex voter) {
             if (reply.ok()) {
               on_clock_sample_(voter, *reply, request_time);
             }
-            handle_accept_reply(voter, round, std::move(reply));
+            handle_accept_reply(voter, round, request_time, std::move(reply));
           }));
 }
 
 void Proposer::handle_accept_reply(NodeIndex voter, std::uint64_t round,
+                                   Time request_time,
                                    absl::StatusOr<pb::VoterReply> reply) {
   VoterLink& link = voters_[voter];
   --link.call_count;
@@ -254,6 +296,7 @@ void Proposer::handle_accept_reply(NodeIndex voter, std::uint64_t round,
   }
   link.grant = *std::move(reply);
   link.granted_round = round;
+  link.request_time = request_time;
   link.grant_time = context_.get_running_time();
   while (!waiters_.empty() &&
          count_grants(waiters_.front().round) >= context_.get_quorum_size()) {

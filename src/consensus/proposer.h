@@ -5,6 +5,7 @@
 #include <functional>
 #include <map>
 #include <optional>
+#include <set>
 #include <span>
 #include <vector>
 
@@ -22,11 +23,26 @@ class Proposer {
   using ClockObserver = std::function<void(
       NodeIndex voter, const pb::VoterReply& reply, Time request_time)>;
 
+  // What a proposer passes to the one for its node's next ballot.
+  struct Handover {
+    pb::RegisterValue value;
+    pb::ControlState state;
+    // A quorum has accepted both.
+    bool is_chosen = false;
+    std::set<NodeIndex> voters_with_state;
+  };
+
   // Polls the voters, prepares a ballot above `minimum_ballot`, and writes the
   // register's value back, which makes the previous epoch's commit time final.
-  // Then calls `on_elected`.
+  // Then calls `on_elected`. With `handover` it needs no poll, and does not
+  // wait for the write of a value that is chosen already.
   Proposer(const NodeContext& context, ClockObserver on_clock_sample,
-           std::uint64_t minimum_ballot, std::function<void()> on_elected);
+           std::uint64_t minimum_ballot, std::function<void()> on_elected,
+           std::optional<Handover> handover = std::nullopt);
+
+  // Returns nothing unless a quorum has just supported this proposer. Without a
+  // poll, a node that is cut off would depose its successor when it returns.
+  std::optional<Handover> create_handover() const;
 
   void tick();
   bool has_failed() const { return has_failed_; }
@@ -61,6 +77,8 @@ class Proposer {
     std::optional<pb::VoterReply> grant;
     std::uint64_t granted_round = 0;
     Time grant_time = kInfinitePast;
+    // The monotonic time at which that request was sent.
+    Time request_time = kInfinitePast;
     // The newest state was sent. A voter that has missed it refuses.
     bool has_state = false;
     // Its last call to end was granted.
@@ -84,15 +102,18 @@ class Proposer {
   std::uint32_t count_grants(std::uint64_t round) const;
   void notify_superseded_voters() const;
   void start_prepare();
+  void adopt_newest_value();
   void start_accept();
   bool needs_accept(const VoterLink& link) const;
   void send_accept(NodeIndex voter);
   void handle_accept_reply(NodeIndex voter, std::uint64_t round,
+                           Time request_time,
                            absl::StatusOr<pb::VoterReply> reply);
 
   const NodeContext& context_;
   const ClockObserver on_clock_sample_;
   std::function<void()> on_elected_;
+  std::optional<Handover> handover_;
   Phase phase_ = Phase::kPoll;
   Time phase_start_time_ = 0;
   std::uint32_t refusal_count_ = 0;

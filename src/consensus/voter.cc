@@ -56,7 +56,7 @@ Voter::Voter(const NodeContext& context, SteadyClock read_steady_time)
       });
   messenger.register_service<pb::PrepareRequest, pb::VoterReply>(
       [this](Peer peer, pb::PrepareRequest& request, Reply reply) {
-        handle_prepare(peer.index, request.ballot(), std::move(reply));
+        handle_prepare(peer.index, request, std::move(reply));
       });
   messenger.register_service<pb::AcceptRequest, pb::VoterReply>(
       [this](Peer peer, pb::AcceptRequest& request, Reply reply) {
@@ -196,9 +196,13 @@ void Voter::handle_poll(NodeIndex candidate, Reply reply) {
              std::move(reply));
 }
 
-void Voter::handle_prepare(NodeIndex proposer, std::uint64_t ballot,
-                           Reply reply) {
+void Voter::handle_prepare(NodeIndex proposer,
+                           const pb::PrepareRequest& request, Reply reply) {
   expire_declaration();
+  const std::uint64_t ballot = request.ballot();
+  const bool is_continuation = request.previous_ballot() != 0;
+  if (is_continuation && state_.promised_ballot() > request.previous_ballot())
+    return send_reply(false, false, std::move(reply));
   // Strictly greater, so that a restarted proposer cannot win a ballot twice.
   const bool is_granted = is_voting_ && ballot > state_.promised_ballot();
   if (is_granted) {
@@ -206,7 +210,7 @@ void Voter::handle_prepare(NodeIndex proposer, std::uint64_t ballot,
     record_leader(proposer);
     store_state(false);
   }
-  send_reply(is_granted, is_granted, std::move(reply));
+  send_reply(is_granted, is_granted && !is_continuation, std::move(reply));
 }
 
 void Voter::handle_accept(NodeIndex proposer, pb::AcceptRequest& request,

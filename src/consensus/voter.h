@@ -54,7 +54,8 @@ class Voter {
   using Reply = Callback<pb::VoterReply>;
 
   void handle_poll(NodeIndex candidate, Reply reply);
-  void handle_prepare(NodeIndex proposer, std::uint64_t ballot, Reply reply);
+  void handle_prepare(NodeIndex proposer, const pb::PrepareRequest& request,
+                      Reply reply);
   void handle_accept(NodeIndex proposer, pb::AcceptRequest& request,
                      Reply reply);
   void handle_rejoin(const pb::RejoinRequest& request, Reply reply);

@@ -107,12 +107,16 @@ CommitDriver* ControlNode::find_driver(std::uint64_t epoch) {
 
 void ControlNode::tick() {
   voter_.tick();
+  std::optional<Proposer::Handover> handover;
   if (coordinator_) {
     coordinator_->tick();
+    if (coordinator_->should_continue())
+      handover = coordinator_->create_handover();
     if (coordinator_->has_ended()) end_epoch();
   }
   if (!coordinator_ && is_election_due()) {
-    coordinator_ = std::make_unique<Coordinator>(context_, state_);
+    coordinator_ =
+        std::make_unique<Coordinator>(context_, state_, std::move(handover));
   }
 }
 

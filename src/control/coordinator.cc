@@ -34,16 +34,20 @@ void record_clock_sample(ClusterClock& clock, NodeIndex voter,
 
 }  // namespace
 
-Coordinator::Coordinator(const NodeContext& context, CoordinatorState& state)
+Coordinator::Coordinator(const NodeContext& context, CoordinatorState& state,
+                         std::optional<Proposer::Handover> handover)
     : context_(context),
       state_(state),
       membership_(state.membership),
       clock_(state.clock),
-      proposer_(context, std::bind_front(record_clock_sample, std::ref(clock_)),
-                membership_.get_highest_epoch(), [this] {
-                  activate_settings(context_, proposer_,
-                                    [this] { finish_election(); });
-                }) {
+      proposer_(
+          context, std::bind_front(record_clock_sample, std::ref(clock_)),
+          membership_.get_highest_epoch(),
+          [this] {
+            activate_settings(context_, proposer_,
+                              [this] { finish_election(); });
+          },
+          std::move(handover)) {
   clock_.reset_bound();
 }
 

@@ -26,7 +26,9 @@ namespace twinwarp {
 // It does the I/O for a CoordinatorMachine.
 class Coordinator {
  public:
-  Coordinator(const NodeContext& context, CoordinatorState& state);
+  // `handover` is that of this node's last coordinator, if it has just ended.
+  Coordinator(const NodeContext& context, CoordinatorState& state,
+              std::optional<Proposer::Handover> handover = std::nullopt);
 
   void tick();
   // Whether a tick now would shorten a stall.
@@ -45,6 +47,9 @@ class Coordinator {
   void resign_role() { machine_.resign_role(); }
   bool has_suspects() const {
     return membership_.has_suspects(configuration_.epoch());
+  }
+  std::optional<Proposer::Handover> create_handover() const {
+    return proposer_.create_handover();
   }
   bool has_ballot() const { return proposer_.has_ballot(); }
   // Whether the epoch is activated; the functions below require it.

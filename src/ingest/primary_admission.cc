@@ -20,8 +20,8 @@ PrimaryAdmission::PrimaryAdmission(
     const NodeContext& context, const ClusterView& view,
     const ClusterClock& clock, const ReplicaStore& replicas,
     SegmentLoader& loader, LogWriter& writer, GateSources& gate_sources,
-    MemoryAccount& memory, GrantRelay& grant_relay, GrantIssuer& grants,
-    std::function<void(const ReadingSet&)> on_admitted)
+    WriteOrder& write_order, MemoryAccount& memory, GrantRelay& grant_relay,
+    GrantIssuer& grants, std::function<void(const ReadingSet&)> on_admitted)
     : context_(context),
       view_(view),
       clock_(clock),
@@ -29,6 +29,7 @@ PrimaryAdmission::PrimaryAdmission(
       loader_(loader),
       writer_(writer),
       gate_sources_(gate_sources),
+      write_order_(write_order),
       grant_relay_(grant_relay),
       grants_(grants),
       on_admitted_(std::move(on_admitted)),
@@ -94,13 +95,12 @@ void PrimaryAdmission::admit_readings(const pb::AdmitRequest& message,
                       pb::FlowLimit::Reason reason) mutable {
     if (reason == pb::FlowLimit::NONE)
       return decide_request(std::move(request));
+    if (has_ended_) return send_reply(request);
     pb::FlowLimit limit;
     limit.set_reason(reason);
     limit.set_node(context_.get_index());
-    request.reply(has_ended_
-                      ? absl::FailedPreconditionError("the epoch has ended")
-                      : absl::ResourceExhaustedError(describe_flow_limit(
-                            view_.flow ? view_.flow->limit() : limit)));
+    request.reply(absl::ResourceExhaustedError(
+        describe_flow_limit(view_.flow ? view_.flow->limit() : limit)));
   };
   queue_.add_request(std::move(queued), context_.get_running_time());
   schedule_admission();
@@ -468,7 +468,8 @@ void PrimaryAdmission::record_commit(Time time) {
 void PrimaryAdmission::abort_requests() {
   has_ended_ = true;
   queue_.refuse_requests(kMaxTime, context_.get_running_time());
-  fail_requests(kMaxTime);
+  for (const auto& [id, request] : std::exchange(requests_, {}))
+    send_reply(request);
 }
 
 void PrimaryAdmission::tick() {
@@ -660,6 +661,7 @@ bool PrimaryAdmission::is_decided(const Request& request) const {
 void PrimaryAdmission::send_reply(const Request& request) const {
   pb::AdmitReply reply;
   reply.set_admissions(request.admissions.data(), request.admissions.size());
+  reply.set_is_interrupted(has_ended_);
   reply.set_commit_time(commit_time_);
   reply.set_epoch(view_.configuration.epoch());
   for (const Resend& resend : request.resends) {

@@ -34,8 +34,9 @@ class PrimaryAdmission {
   PrimaryAdmission(const NodeContext& context, const ClusterView& view,
                    const ClusterClock& clock, const ReplicaStore& replicas,
                    SegmentLoader& loader, LogWriter& writer,
-                   GateSources& gate_sources, MemoryAccount& memory,
-                   GrantRelay& grant_relay, GrantIssuer& grants,
+                   GateSources& gate_sources, WriteOrder& write_order,
+                   MemoryAccount& memory, GrantRelay& grant_relay,
+                   GrantIssuer& grants,
                    std::function<void(const ReadingSet&)> on_admitted);
 
   void admit_readings(const pb::AdmitRequest& message,
@@ -55,7 +56,7 @@ class PrimaryAdmission {
   // Decides the readings that waited for it.
   void handle_revocation(const pb::RevocationReply& reply);
 
-  // Fails all requests, at the end of the epoch.
+  // Answers all requests with is_interrupted, at the end of the epoch.
   void abort_requests();
 
   void tick();
@@ -172,11 +173,11 @@ class PrimaryAdmission {
   SegmentLoader& loader_;
   LogWriter& writer_;
   GateSources& gate_sources_;
+  WriteOrder& write_order_;
   GrantRelay& grant_relay_;
   GrantIssuer& grants_;
   const std::function<void(const ReadingSet&)> on_admitted_;
   ResendPlanner resend_planner_;
-  WriteOrder write_order_;
   AdmissionQueue queue_;
   AdmissionPacer pacer_;
   bool is_admission_scheduled_ = false;

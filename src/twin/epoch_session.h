@@ -27,6 +27,10 @@ class EpochSession {
                NodeStatistics& statistics);
 
   std::uint64_t get_number() const { return recover_.epoch(); }
+  // Of the last epoch that was activated before this one.
+  std::uint64_t get_previous_number() const {
+    return recover_.recover().previous().epoch();
+  }
   NodeIndex get_parent() const { return tree_.get_position().parent; }
   const std::vector<NodeIndex>& get_children() const {
     return tree_.get_position().children;

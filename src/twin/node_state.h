@@ -7,6 +7,7 @@
 #include "history/scrubber.h"
 #include "history/segment_store.h"
 #include "ingest/gate_sources.h"
+#include "ingest/write_order.h"
 #include "membership/stall_meter.h"
 #include "query/query_service.h"
 #include "replication/replica_store.h"
@@ -39,6 +40,7 @@ struct NodeState {
   SegmentLoader loader;
   QueryService queries;
   GateSources gate_sources;
+  WriteOrder write_order;
   GrantRelay grant_relay;
   CatchUpWindow window;
   StallMeter stalls;

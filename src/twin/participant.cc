@@ -36,6 +36,7 @@ void Participant::tick() {
   if (epoch_) epoch_->tick();
   connector_.tick();
   const Time now = context_.get_running_time();
+  requests_.expire_requests(now);
   const bool is_connected = epoch_ && epoch_->is_connected();
   state_.view.is_connected = is_connected && epoch_->is_active();
   if (is_connected && now - state_.view.directive_time < kDirectiveTimeout) {
@@ -106,14 +107,8 @@ void Participant::register_handlers() {
   });
   messenger.register_service<pb::AdmitRequest, pb::AdmitReply>(
       [this](Peer, pb::AdmitRequest& request, Callback<pb::AdmitReply> reply) {
-        if (!is_active()) {
-          return reply(absl::FailedPreconditionError(describe_inactivity()));
-        }
-        if (request.has_epoch() && request.epoch() < epoch_->get_number()) {
-          return reply(absl::FailedPreconditionError(fmt::format(
-              "epoch={} of the request has ended", request.epoch())));
-        }
-        epoch_->get_runtime().admit_readings(request, std::move(reply));
+        requests_.submit_request(std::move(request), std::move(reply),
+                                 context_.get_running_time());
       });
   messenger.register_service<pb::SwitchDirective, pb::SwitchReport>(
       [this](Peer, pb::SwitchDirective& directive,
@@ -199,6 +194,9 @@ void Participant::handle_directive(pb::Directive& directive) {
       context_.record_members(state_.view.configuration);
       connector_.start_epoch(state_.view.configuration);
       on_activated_();
+      requests_.start_epoch(epoch->get_number(), epoch->get_previous_number(),
+                            std::bind_front(&PrimaryRuntime::admit_readings,
+                                            &epoch->get_runtime()));
     }
   } else {
     return;
@@ -238,6 +236,7 @@ bool Participant::start_epoch(const pb::Directive& compressed) {
 }
 
 void Participant::end_epoch() {
+  requests_.end_epoch(is_active(), context_.get_running_time());
   if (epoch_) epoch_->abort_requests();
   epoch_.reset();
   state_.view.is_connected = false;

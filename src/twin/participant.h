@@ -6,6 +6,7 @@
 
 #include "membership/peer_connector.h"
 #include "replication/replica_server.h"
+#include "twin/admission_dispatcher.h"
 #include "twin/epoch_session.h"
 
 namespace twinwarp {
@@ -41,6 +42,8 @@ class Participant {
   ReplicaServer replica_server_;
   PeerConnector connector_{context_};
   NodeStatistics statistics_;
+  AdmissionDispatcher requests_{
+      absl::FailedPreconditionError(describe_inactivity())};
   std::unique_ptr<EpochSession> epoch_;
   // Applies once epoch_ is activated.
   pb::DiskOwnerTable next_disk_owners_;

@@ -19,8 +19,8 @@ PrimaryRuntime::Active::Active(PrimaryRuntime& runtime)
              }),
       admission(runtime.context_, runtime.state_.view, runtime.state_.clock,
                 runtime.state_.replicas, runtime.state_.loader, writer,
-                runtime.state_.gate_sources, runtime.state_.memory,
-                runtime.state_.grant_relay, grants,
+                runtime.state_.gate_sources, runtime.state_.write_order,
+                runtime.state_.memory, runtime.state_.grant_relay, grants,
                 [&runtime](const ReadingSet& readings) {
                   runtime.statistics_.admitted_reading_count += readings.size();
                   runtime.has_new_readings_ = true;

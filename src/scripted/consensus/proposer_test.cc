@@ -38,11 +38,13 @@ class ProposerTest : public ::testing::Test {
     }
   }
 
-  void start_proposer() {
+  void start_proposer(
+      std::optional<Proposer::Handover> handover = std::nullopt) {
+    is_elected_ = false;
     Stub& stub = *cluster_.get_machine(0).stub;
     proposer_ = std::make_unique<Proposer>(
         stub.context, [](NodeIndex, const pb::VoterReply&, Time) {}, 0,
-        [this] { is_elected_ = true; });
+        [this] { is_elected_ = true; }, std::move(handover));
     stub.on_tick = [this] { proposer_->tick(); };
     cluster_.run_for(5 * kMillisecond);
   }
@@ -99,6 +101,39 @@ TEST_F(ProposerTest, WritesBackTheValueOfTheHighestBallot) {
   }
   elect_proposer();
   EXPECT_EQ(proposal_.commit_time(), 70);
+}
+
+TEST_F(ProposerTest, ContinuesAChosenValueAfterThePromisesAlone) {
+  elect_proposer();
+  proposer_->write_commit_time(5, {}, [] {});
+  send_replies({0, 1, 2});
+  const std::uint64_t ballot = proposer_->get_ballot();
+  start_proposer(proposer_->create_handover().value());
+  send_replies({0, 1, 2});
+  EXPECT_TRUE(is_elected_);
+  EXPECT_GT(proposal_.version().ballot(), ballot);
+  EXPECT_EQ(proposal_.commit_time(), 5);
+}
+
+TEST_F(ProposerTest, WritesBackAHandoverThatIsNotChosen) {
+  elect_proposer();
+  proposer_->write_commit_time(5, {}, [] {});
+  cluster_.run_for(3 * kMillisecond);
+  accepts_ = {};
+  start_proposer(proposer_->create_handover().value());
+  send_replies({0, 1, 2});
+  EXPECT_FALSE(is_elected_);
+  send_replies({0, 1, 2});
+  EXPECT_TRUE(is_elected_);
+  EXPECT_EQ(proposal_.commit_time(), 5);
+}
+
+TEST_F(ProposerTest, CreatesNoHandoverWithoutRecentGrants) {
+  elect_proposer();
+  cluster_.run_for(
+      2 * cluster_.get_machine(0).stub->context.get_heartbeat_interval());
+  EXPECT_FALSE(proposer_->has_failed());
+  EXPECT_FALSE(proposer_->create_handover().has_value());
 }
 
 TEST_F(ProposerTest, DiscardsTheGrantOfAVoterThatHasRestartedSince) {

@@ -102,6 +102,17 @@ TEST_F(VoterTest, DoesNotVoteFromItsOwnDisk) {
   EXPECT_FALSE(propose_value(6, kStartTime + 1)->is_granted());
 }
 
+TEST_F(VoterTest, RefusesToContinueABallotAfterAnotherPromise) {
+  start_peers({1, 2, 3}, true);
+  ASSERT_TRUE(prepare_ballot(7)->is_granted());
+  pb::PrepareRequest request;
+  request.set_ballot(11);
+  request.set_previous_ballot(6);
+  EXPECT_FALSE(call_voter(request)->is_granted());
+  request.set_previous_ballot(7);
+  EXPECT_TRUE(call_voter(request)->is_granted());
+}
+
 TEST_F(VoterTest, VotesAfterThreeVotingPeersButNotAfterTwo) {
   set_value(3, 8, kStartTime + 7);
   start_peers({1, 2}, true);

@@ -12,8 +12,20 @@ MUTATIONS = [
     Mutation(
         "skip_voter_without_listing_it",
         "consensus/proposer.cc",
-        "for (const NodeIndex voter : skipped_voters) {",
+        "for (const NodeIndex skipped : grant.skipped_voters()) {",
         "ORIGINAL if (MUTANT) break;",
+    ),
+    Mutation(
+        "continue_ballot_after_another_promise",
+        "consensus/voter.cc",
+        "state_.promised_ballot() > request.previous_ballot()",
+        "!MUTANT && ORIGINAL",
+    ),
+    Mutation(
+        "skip_write_back_of_unchosen_handover",
+        "consensus/proposer.cc",
+        "!handover_->is_chosen",
+        "!MUTANT && ORIGINAL",
     ),
     Mutation(
         "leave_superseded_voter_uninformed",

@@ -11,8 +11,8 @@ MUTATIONS = [
     ),
     Mutation(
         "admit_change_of_earlier_epoch",
-        "twin/participant.cc",
-        "if (request.has_epoch() &&",
+        "twin/admission_dispatcher.cc",
+        "request->message.has_epoch() &&",
         "ORIGINAL !MUTANT &&",
     ),
     Mutation(
