@@ -26,9 +26,24 @@ named station has at least 90% of the best gain.
 | Mixed stores | 16 of 20 | 19 |
 | Parallel stations | 16 of 20 | 16 |
 
-**Both rules fail on the balanced `examples/car-plant.json`.** Its booths have the highest load, 0.911 against 0.902
+**Both rules failed on the balanced `examples/car-plant.json`.** Its booths have the highest load, 0.911 against 0.902
 for `framing-5`, but stores decouple them. In 30 days `booth-a-1` gains nothing, and `framing-5` about 75 jobs (0.2%).
 With framing on two shifts, the load names `roof-2`, which gains 15 jobs against 116.
 
-Not built: name the station with the least maximum of its starved and blocked shares. On the car plant that is
-`framing-5` (0.029) and then `underbody-6` (0.032), once the booths are pooled. They are also the two best by gain.
+## Waiting in both directions
+
+A station in a tightly coupled line is starved and blocked about equally, by its own line. One that only follows a
+constraint elsewhere waits in one direction. So the load now includes the lesser of the two times.
+
+The car plant then names `framing-5` on 4 of 4 seeds over 30 days. Over 7 days one seed names `underbody-6`, the second
+best by gain. Over the first 8 h the failures of that shift decide, and both rules name the same other stations.
+
+Other random plants, with nine stations within 20% of each other and 100 days for each paired run, give a draw:
+
+| Plants with at least 90% of the best gain, of 30 | Without the lesser wait | With it |
+|---|---|---|
+| One calendar | 24 | 22 |
+| Different calendars, small stores | 26 | 28 |
+| Large stores | 25 | 26 |
+| Mixed stores | 27 | 29 |
+| Parallel stations | 29 | 27 |

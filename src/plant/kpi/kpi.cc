@@ -108,9 +108,12 @@ std::optional<ActiveTime> add_object_share(const PlantDefinition& definition,
     share.plant += own;
     share.area += own;
     const auto& times = own.activity_milliseconds;
-    return ActiveTime{index, object.area,
+    return ActiveTime{index,
+                      object.area,
                       times[kWorking] + times[kDown] + times[kSetup],
-                      times[kOffShiftIndex], times[kStarved] + times[kBlocked]};
+                      times[kOffShiftIndex],
+                      times[kStarved],
+                      times[kBlocked]};
   }
   if (!definition.area_profiles[object.area].has_station) {
     add_activity(object, view, time, share.area);

@@ -48,7 +48,8 @@ struct ActiveTime {
   void add_times(const ActiveTime& other, int sign) {
     milliseconds += sign * other.milliseconds;
     off_shift_milliseconds += sign * other.off_shift_milliseconds;
-    idle_milliseconds += sign * other.idle_milliseconds;
+    starved_milliseconds += sign * other.starved_milliseconds;
+    blocked_milliseconds += sign * other.blocked_milliseconds;
   }
 
   ObjectIndex object = 0;
@@ -56,8 +57,8 @@ struct ActiveTime {
   // Working, down or in setup.
   std::int64_t milliseconds = 0;
   std::int64_t off_shift_milliseconds = 0;
-  // Starved or blocked.
-  std::int64_t idle_milliseconds = 0;
+  std::int64_t starved_milliseconds = 0;
+  std::int64_t blocked_milliseconds = 0;
 };
 
 // What some objects of one area add to the counters of the plant and the area.

@@ -25,10 +25,17 @@ std::int64_t StationLoadMeter::compute_load(const ActiveTime& increase) {
     unusable_time = std::max(unusable_time, time);
   }
   const Duration length = interval_.end - interval_.begin;
-  if (unusable_time == 0 || unusable_time >= length)
-    return increase.milliseconds;
-  return std::llround(static_cast<double>(increase.milliseconds) *
-                      static_cast<double>(length) /
+  const auto [shorter_wait, longer_wait] =
+      std::minmax(increase.starved_milliseconds, increase.blocked_milliseconds);
+  const std::int64_t pause_wait =
+      (unusable_time - off_shift_time) / kMillisecond;
+  const std::int64_t load =
+      increase.milliseconds +
+      std::max<std::int64_t>(std::min({shorter_wait, longer_wait - pause_wait,
+                                       increase.milliseconds}),
+                             0);
+  if (unusable_time == 0 || unusable_time >= length) return load;
+  return std::llround(static_cast<double>(load) * static_cast<double>(length) /
                       static_cast<double>(length - unusable_time));
 }
 
@@ -88,7 +95,9 @@ void pool_lane_loads(const PlantDefinition& plant,
         std::max(lane.cycle_time,
                  static_cast<double>(
                      plant.objects[entry.object].parameters.process_time.mean));
-    lane.is_closed |= entry.milliseconds + entry.idle_milliseconds == 0;
+    lane.is_closed |= entry.milliseconds + entry.starved_milliseconds +
+                          entry.blocked_milliseconds ==
+                      0;
     lane.stations.push_back(&entry);
   }
   for (auto& [split, lanes] : splits) {

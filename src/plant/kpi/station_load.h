@@ -15,8 +15,9 @@ class StationLoadMeter {
   StationLoadMeter(const PlantDefinition& plant, Interval interval)
       : plant_(plant), interval_(interval) {}
 
-  // Returns the active share of the time in which the calendars let the station
-  // work, times the interval in milliseconds. `increase` is over the interval.
+  // Returns the active time plus the lesser of the starved and the blocked
+  // time, over the time in which the calendars let the station work, times the
+  // interval in milliseconds. `increase` is over the interval.
   std::int64_t compute_load(const ActiveTime& increase);
 
  private:

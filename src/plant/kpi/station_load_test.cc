@@ -65,5 +65,11 @@ TEST(StationLoadTest, FirstLaneIsTheBottleneckOnlyIfAllLanesAreBusy) {
   EXPECT_EQ(plant.run_until(9 * kHour).measure_until(kDay).plant.bottleneck, 1);
 }
 
+TEST(StationLoadTest, StationsThatStoresDecoupleAreNotTheBottleneck) {
+  TestPlant plant(read_example("car-plant"), Mode::kForecast);
+  EXPECT_EQ(plant.measure_until(14 * kDay).plant.bottleneck,
+            plant.get_definition().find_object("framing-5"));
+}
+
 }  // namespace
 }  // namespace twinwarp::plant
