@@ -242,6 +242,11 @@ struct Section {
   ObjectIndex reference_counter = kNoObject;
   std::uint32_t reference_slack = 0;
 
+  // Of a gate: the sink with a reader that each reported part must reach, if no
+  // later gate reports to it. Of that sink: the slots on their ways.
+  ObjectIndex supplied_sink = kNoObject;
+  std::int64_t supply_capacity = 0;
+
   // In, before or behind a repair loop that no gate separates from this sink.
   // The model samples what leaves the loop, so an error in the content here is
   // one in the output.

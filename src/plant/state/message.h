@@ -120,6 +120,8 @@ enum class MessageKind : std::uint8_t {
   kReaderVacancy,
   // `link` is the output of the receiver that leads to the sender.
   kIdleBranch,
+  // A gate has reported `number` parts; see plant/tracking/sink_output.h.
+  kSinkSupply,
   // See plant/estimation/observations.h. The first is described in
   // plant/estimation/neighbor_queries.h.
   kSupplyQuery = 80,

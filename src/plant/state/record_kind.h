@@ -102,6 +102,7 @@ enum class RecordKind : std::uint16_t {
   kCounterLag = 116,
   kLevelMismatch = 117,
   kOvertakenQueue = 118,
+  kSinkOutput = 119,
   kOrderTable = 120,
   kOrderEntry = 121,
   kReportRate = 122,

@@ -1,8 +1,10 @@
 #include <algorithm>
+#include <map>
 #include <numeric>
 #include <utility>
 
 #include "absl/container/flat_hash_set.h"
+#include "plant/definition/flow_graph.h"
 #include "plant/file/plant_draft.h"
 
 namespace twinwarp::plant {
@@ -403,6 +405,58 @@ void mark_final_loop(PlantDefinition& plant, ObjectIndex inspection,
   }
 }
 
+// Returns the objects that a part can reach after it has left `start`, or over
+// kMaxSectionSize of them.
+ObjectIndexSet collect_successors(const ObjectDefinitions& objects,
+                                  ObjectIndex start) {
+  std::vector<ObjectIndex> peers;
+  for (const Link& link : objects[start].outputs) peers.push_back(link.peer);
+  ObjectIndexSet successors(peers.begin(), peers.end());
+  collect_reachable_objects(objects, peers, &ObjectDefinition::outputs,
+                            [&](const ObjectDefinition&, const Link& link) {
+                              successors.insert(link.peer);
+                              return successors.size() <= kMaxSectionSize;
+                            });
+  return successors;
+}
+
+// Sets Section::supplied_sink of the last gates outside loops before `sink`.
+void find_sink_suppliers(ObjectDefinitions& objects, ObjectIndex sink) {
+  std::map<ObjectIndex, ObjectIndexSet> gate_successors;
+  std::size_t link_count = 0;
+  collect_reachable_objects(
+      objects, {sink}, &ObjectDefinition::inputs,
+      [&](const ObjectDefinition& object, const Link& link) {
+        if (!is_body_link(object, link) || ++link_count > kMaxSectionSize)
+          return false;
+        if (!has_gate(objects[link.peer])) return true;
+        ObjectIndexSet successors = collect_successors(objects, link.peer);
+        if (!successors.insert(link.peer).second) return true;
+        gate_successors[link.peer] = std::move(successors);
+        return false;
+      });
+  ObjectIndexSet supplied;
+  for (const auto& entry : gate_successors) {
+    const auto retains_parts = [&](ObjectIndex index) {
+      const ObjectDefinition& object = objects[index];
+      const Parameters& model = object.parameters;
+      return (index == entry.first || !gate_successors.contains(index)) &&
+             (index == sink || !object.outputs.empty()) &&
+             !object.holds_components && model.scrap_rate == 0 &&
+             (object.type != ObjectType::kInspection ||
+              object.has_rework_output);
+    };
+    if (entry.second.size() > kMaxSectionSize ||
+        !std::ranges::all_of(entry.second, retains_parts))
+      continue;
+    objects[entry.first].section.supplied_sink = sink;
+    supplied.insert(entry.second.begin(), entry.second.end());
+  }
+  supplied.erase(sink);
+  for (const ObjectIndex index : supplied)
+    objects[sink].section.supply_capacity += objects[index].parameters.capacity;
+}
+
 }  // namespace
 
 void find_gate_dependents(PlantDefinition& plant) {
@@ -450,6 +504,9 @@ void find_gate_dependents(PlantDefinition& plant) {
     }
   }
   for (ObjectIndex index = 0; index < objects.size(); ++index) {
+    if (objects[index].type == ObjectType::kSink &&
+        objects[index].has_body_id_sensor)
+      find_sink_suppliers(objects, index);
     const Links& outputs = objects[index].outputs;
     for (std::size_t output = 0; output < outputs.size(); ++output) {
       if (is_side_output(objects, index, output))

@@ -16,6 +16,7 @@
 #include "plant/tracking/report_rate.h"
 #include "plant/tracking/sighting_queue.h"
 #include "plant/tracking/signals.h"
+#include "plant/tracking/sink_output.h"
 #include "plant/tracking/splits.h"
 
 namespace twinwarp::plant {
@@ -483,6 +484,7 @@ void apply_gate_reading(Step& step, const SensorDefinition& sensor,
                    .increase_time = step.get_time(),
                    .status = GateStatus::kBadQuality},
         kind);
+    begin_sink_output(step, passage_count);
   }
   modify_gate(step, kind).sensor = reading.sensor;
   if (reading.value.get_type() == Value::Type::kBadQuality) {
@@ -496,11 +498,14 @@ void apply_gate_reading(Step& step, const SensorDefinition& sensor,
       is_restated || is_resend(sensor, SensorKind::kCycleComplete, reading) ||
       (is_resend(sensor, SensorKind::kCounter, reading) &&
        modify_gate(step, kind).status == GateStatus::kBadQuality);
+  const std::int64_t former_count = modify_gate(step, kind).sensor_count;
   const bool reports_part =
       !is_restated &&
       (kind == kReaderGate ? apply_sighting(step, sensor, reading.value)
                            : apply_completions(step, sensor, reading));
   GateRecord& gate = modify_gate(step, kind);
+  if (kind == kCompletionGate || !step.get_object().has_completion_sensor)
+    report_sink_supply(step, gate.sensor_count - former_count);
   if (is_restated && kind == kCompletionGate) discard_count_difference(gate);
   if (!keeps_reading_time) gate.reading_time = step.get_time();
   if (reports_part) {
@@ -698,6 +703,7 @@ void erase_removed_gates(Step& step) {
     step.erase_record(gate);
     if (kind == kReaderGate) {
       erase_sightings(step);
+      step.erase_all_records<SinkOutputRecord>();
     } else {
       step.erase_all_records<CounterLagRecord>();
     }
@@ -729,6 +735,7 @@ void end_tracking(Step& step) {
   }
   erase_split_records(step);
   step.erase_all_records<RecallRecord>();
+  step.erase_all_records<SinkOutputRecord>();
   step.erase_all_records<OutageRecord>();
   step.erase_all_records<GateRecord>();
   step.erase_all_records<CounterLagRecord>();

@@ -1,7 +1,6 @@
 // Random plants follow a ground truth with another seed, through readings that
 // are polled, sparse, repeated or lost.
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <map>
@@ -177,7 +176,8 @@ class PropertyRun {
     for (const ObjectState& state : snapshot.objects) {
       const StateView view(state.bytes);
       job_count += view.copy_record<TotalsRecord>().shipped_count -
-                   view.copy_record<RecallRecord>().count;
+                   view.copy_record<RecallRecord>().count -
+                   view.copy_record<SinkOutputRecord>().correction_count;
       view.visit_records<SightingRecord>(
           [&](auto, const SightingRecord& sighting) {
             job_count -= sighting.stage == SightingStage::kRecalled;
@@ -301,19 +301,12 @@ TEST(TrackingPropertyTest, GatesCapacitiesAndIdsStayConsistent) {
   EXPECT_LT(totals.written_off_count, totals.counter_count / 100);
 }
 
-// Known issue: Sparse sensors bias the contents and the forecast.
-// Parts that other gates push past the sink's reader count as jobs.
 TEST(TrackingPropertyTest, FaultlessReaderOfTheSinkGivesTheTrueOutput) {
-  int plant_count = 0;
-  int wrong_count = 0;
   for (std::uint64_t seed = 0; seed < 400; ++seed) {
     PropertyRun run(seed, /*is_faultless=*/true);
     if (!run.has_sink_reader()) continue;
-    ++plant_count;
-    wrong_count += std::abs(run.compute_output_error()) > 3;
+    EXPECT_LE(std::abs(run.compute_output_error()), 3) << "seed=" << seed;
   }
-  EXPECT_LT(wrong_count, plant_count / 7);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(wrong_count, 0), "wrong_count");
 }
 
 // In these plants, the sink often has to repeat a lookup, a claim or a search.

@@ -16,6 +16,7 @@
 #include "plant/tracking/report_rate.h"
 #include "plant/tracking/search.h"
 #include "plant/tracking/sighting_queue.h"
+#include "plant/tracking/sink_output.h"
 #include "plant/tracking/splits.h"
 #include "plant/tracking/statuses.h"
 
@@ -159,13 +160,13 @@ void confirm_sighting(Step& step, PartId passed_id) {
       (find_outage_difference(step).value_or(0) <= 0 || is_order_fixed(step))) {
     discard_earlier_passages(step, passed_id);
   }
+  const bool has_passed_open_gate =
+      sighting.stage == SightingStage::kNew &&
+      step.get_view().find_record_by_id<PassageRecord>(passed_id)->was_forced ==
+          0;
   if (is_in_order &&
       (sighting.stage == SightingStage::kNew || is_order_restored(step))) {
-    confirm_sequence(step,
-                     sighting.stage == SightingStage::kNew &&
-                         step.get_view()
-                                 .find_record_by_id<PassageRecord>(passed_id)
-                                 ->was_forced == 0);
+    confirm_sequence(step, has_passed_open_gate);
   }
   clear_settled_difference(step);
   record_sighted_id(step, sighting.id);
@@ -667,6 +668,10 @@ bool match_sighting(Step& step, const SightingRecord& sighting) {
       erase_overtaken_record(step, id);
       discard_passage(step, id);
       count_missed_read(step);
+      // Where bodies can overtake, the counts of gates are better evidence.
+      if (is_order_fixed(step) ||
+          step.get_object().section.supply_capacity == 0)
+        count_unread_job(step);
       return true;
     }
     return identify_part(step, sighting, *position);
@@ -788,6 +793,8 @@ bool reconcile_evidence(Step& step) {
       }
       if (step.is_live() && step.get_object().type >= ObjectType::kBuffer)
         check_level_mismatch(step);
+      if (step.is_live() && step.get_object().type == ObjectType::kSink)
+        settle_sink_output(step);
       return true;
     }
   }
@@ -826,6 +833,8 @@ void handle_tracking_message(Step& step, const Event& event,
                                     event.payload.decode<ReferenceMessage>());
     case MessageKind::kRecall:
       return correct_shipments(step, message);
+    case MessageKind::kSinkSupply:
+      return add_sink_supply(step, message.number);
     case MessageKind::kReaderVacancy:
       return update_reader_vacancy(step, event.sender,
                                    event.payload.decode<VacancyMessage>());

@@ -154,6 +154,24 @@ struct RecallRecord {
   std::uint64_t count = 0;
 };
 
+// On a sink with a reader; see plant/tracking/sink_output.h.
+struct SinkOutputRecord {
+  static constexpr RecordKind kKind = RecordKind::kSinkOutput;
+
+  // The total that the evidence supports.
+  std::int64_t job_count = 0;
+  // By how much that exceeds the shipments of the model.
+  std::int64_t correction_count = 0;
+  // The sightings that have been matched or discarded.
+  std::int64_t sighting_count = 0;
+  // The shipments that have been withdrawn since the last of them.
+  std::int64_t unsighted_count = 0;
+  // The first `job_count`, plus the parts of all kSinkSupply messages.
+  std::int64_t supplied_count = 0;
+  // If 0, `job_count` follows the model.
+  std::uint64_t is_active = 0;
+};
+
 // The key of a GateRecord.
 enum GateKind : std::uint32_t {
   // A counter or a completion bit. A part passes when its job ends.

@@ -1,0 +1,105 @@
+#include "plant/tracking/sink_output.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "plant/tracking/contents.h"
+#include "plant/tracking/gates.h"
+#include "plant/tracking/outages.h"
+#include "plant/tracking/tracking_hooks.h"
+
+namespace twinwarp::plant {
+namespace {
+
+// Returns the total of jobs once the parts in this sink have left.
+std::int64_t count_modeled_shipments(const StateView& state) {
+  return static_cast<std::int64_t>(
+      state.copy_record<TotalsRecord>().shipped_count +
+      state.get_core().part_count - state.copy_record<RecallRecord>().count);
+}
+
+SinkOutputRecord get_sink_output(const StateView& state) {
+  if (const auto* output = state.find_record<SinkOutputRecord>())
+    return *output;
+  const std::int64_t count = count_modeled_shipments(state);
+  return {.job_count = count, .supplied_count = count};
+}
+
+}  // namespace
+
+void report_sink_supply(Step& step, std::int64_t count) {
+  const ObjectIndex sink = step.get_object().section.supplied_sink;
+  if (sink == kNoObject || count <= 0) return;
+  step.send_message(sink, 0,
+                    {.kind = MessageKind::kSinkSupply,
+                     .number = static_cast<std::uint32_t>(count)});
+}
+
+void add_sink_supply(Step& step, std::int64_t count) {
+  if (const auto* output = step.get_view().find_record<SinkOutputRecord>())
+    step.modify_record(output).supplied_count += count;
+}
+
+void begin_sink_output(Step& step, std::size_t passage_count) {
+  if (!step.has_type(ObjectType::kSink) || passage_count >= kLastingDebtCount)
+    return;
+  const std::int64_t count = count_modeled_shipments(step.get_view()) -
+                             static_cast<std::int64_t>(passage_count);
+  step.append_record(SinkOutputRecord{
+      .job_count = count, .supplied_count = count, .is_active = 1});
+}
+
+void count_unread_job(Step& step) {
+  if (const auto* output = step.get_view().find_record<SinkOutputRecord>())
+    ++step.modify_record(output).job_count;
+}
+
+void settle_sink_output(Step& step) {
+  const StateView state = step.get_view();
+  const auto* const gate = state.find_record<GateRecord>(kReaderGate);
+  if (gate == nullptr) return;
+  const std::int64_t modeled_count = count_modeled_shipments(state);
+  SinkOutputRecord output = get_sink_output(state);
+  const std::int64_t sighting_count =
+      gate->sensor_count -
+      static_cast<std::int64_t>(state.count_records<SightingRecord>());
+  const std::int64_t increase =
+      sighting_count - std::exchange(output.sighting_count, sighting_count);
+  const bool is_reliable =
+      gate->is_closed() && !is_recovering(step, kReaderGate);
+  if (is_reliable && output.is_active != 0) {
+    output.job_count = std::max(
+        output.job_count + increase,
+        // A change may have raised a capacity, so the model must agree.
+        std::min(
+            output.supplied_count - step.get_object().section.supply_capacity,
+            modeled_count - output.correction_count));
+    output.unsighted_count =
+        increase > 0
+            ? 0
+            : output.unsighted_count + modeled_count - output.job_count;
+  } else {
+    // The reader may have failed at any time since its last sighting.
+    output.job_count =
+        modeled_count +
+        std::max<std::int64_t>(std::exchange(output.unsighted_count, 0), 0);
+    // A later sighting must not be for a part that has counted already.
+    output.is_active =
+        is_reliable && state.search_records<PassageRecord>(
+                           [](std::uint32_t, const PassageRecord& passage) {
+                             return passage.was_forced == 0;
+                           }) == nullptr;
+  }
+  // A sighting that waits for its part counts if the model has shipped one
+  // more.
+  const std::int64_t total_count = std::clamp(
+      modeled_count - output.correction_count, output.job_count,
+      output.job_count +
+          (output.is_active != 0 ? gate->sensor_count - sighting_count : 0));
+  output.correction_count += total_count - modeled_count;
+  step.upsert_record<SinkOutputRecord>() = output;
+  if (total_count != modeled_count)
+    recall_shipments(step, modeled_count - total_count);
+}
+
+}  // namespace twinwarp::plant
