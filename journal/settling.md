@@ -43,7 +43,8 @@ The scheduler replaces a complete, unsettled job by one with twice the time afte
 up to 3,400 runs. The verdict depends only on the runs, so every scheduler takes the same steps. Until a repetition is complete, readers get the previous result.
 
 A single what-if with an early stop gets no extension, as before, and so has no overall figure. The requests of a shift change keep their cost that way.
-An explicit `extension` keeps `overall` and `rank` in JSON, because programs read them and the request has named the period.
+An explicit `extension` first kept `overall` and `rank`, because programs read them. But those programs then got the wrong rank
+that this rule was made against, so both are now null there too.
 
 ## Limits
 

@@ -17,4 +17,5 @@ file, so it costs no state and no event. The bounds use only capacities and the 
   gates for each part, also across LPs.
 - A minimum capacity for listed stores would shorten the list. But conveyors of one to three slots already give the
   plant `counted-line` an error of over 5% in work in progress.
-- Stored what-ifs have no list, because results of earlier releases must not change.
+- A stored list for each what-if. It follows from the plant revision of the fork, so a finished one derives it when it is read.
+  Results of earlier releases must not change, and have none.

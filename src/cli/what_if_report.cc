@@ -172,8 +172,7 @@ std::vector<std::pair<std::string, std::string>> list_extension_periods(
     const json& result) {
   if (!result.contains("extension")) return {};
   if (result["extension"]["overall"].is_null()) return {{"  beyond", "beyond"}};
-  return {{"  beyond", "beyond"},
-          {is_unsettled(result) ? "  so far" : "  overall", "overall"}};
+  return {{"  beyond", "beyond"}, {"  overall", "overall"}};
 }
 
 std::string format_pending_jobs(const json& result) {
@@ -218,11 +217,9 @@ std::string format_comparison(const json& result, const json& area,
   add_row(format_scope_name(area),
           [](const json& entry) { return format_text(entry["name"]); });
   if (!result["alternatives"][0]["rank"].is_null()) {
-    add_row(is_unsettled(result)
-                ? fmt::format("order by {} so far", rank_kpi)
-                : fmt::format("rank by {}{}", has_extension ? "overall " : "",
-                              rank_kpi),
-            [](const json& entry) { return entry["rank"].dump(); });
+    add_row(
+        fmt::format("rank by {}{}", has_extension ? "overall " : "", rank_kpi),
+        [](const json& entry) { return entry["rank"].dump(); });
     add_row("  against the best", [](const json& entry) {
       return format_estimate(entry["difference_from_best"]);
     });

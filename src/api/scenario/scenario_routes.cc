@@ -114,6 +114,10 @@ Callback<pb::ScenarioRecord> render_scenario(const ScenarioApi& api,
         if (has_full_detail)
           body["text"] = describe_request_text(record.request());
         body["result"] = describe_result(plant, record, area);
+        // The answers for the results of earlier releases keep their members.
+        if (body["result"].contains("is_settled") &&
+            body["status"] != "running")
+          body.update(plant::describe_undetermined_contents(plant));
         return create_json_response(body);
       });
 }

@@ -157,8 +157,9 @@ bool are_alternatives_settled(const pb::ScenarioResult& result) {
 
 bool is_conclusive(const pb::ScenarioRequest& request,
                    const pb::ScenarioResult& result) {
-  return !request.settling().is_extensible() ||
-         are_alternatives_settled(result);
+  return result.settling().has_is_settled()
+             ? are_alternatives_settled(result)
+             : !request.settling().is_extensible();
 }
 
 }  // namespace twinwarp

@@ -19,8 +19,8 @@ pb::ScenarioResult::Settling evaluate_settling(
 // Whether each alternative of `result` is known to have settled.
 bool are_alternatives_settled(const pb::ScenarioResult& result);
 
-// Whether `result` has overall KPIs and ranks: if it has settled, or if the
-// request has specified the end of the runs.
+// Whether `result` has overall KPIs and ranks: if it has settled, or if it has
+// no such verdict and its runs cannot be extended.
 bool is_conclusive(const pb::ScenarioRequest& request,
                    const pb::ScenarioResult& result);
 

@@ -4,6 +4,7 @@ import pytest
 
 from end_to_end.plant import test_observed_share
 from end_to_end.tracking.test_estimates import commit_counts
+from end_to_end.tracking.test_undetermined import create_store_plant
 from support.api_contract import ApiClient
 from support.dashboard_support import SEARCH_FIELD, commit_readings, select_card
 from support.stored_cluster import KILLED_CLUSTER, open_cluster, start_nodes
@@ -82,3 +83,11 @@ def test_estimates_and_earlier_forecasts_are_shown(start_cluster, browser):
 
     browser.open_page(f"{api.cluster.url}/#what-if")
     browser.wait_for_text(select_card("Earlier forecasts"), "P10 to P90 covered")
+
+
+def test_undetermined_content_is_listed_with_its_bounds(start_cluster, browser):
+    cluster = start_cluster(plant=create_store_plant(0), node_count=1)
+    browser.open_page(cluster.url)
+    browser.wait_for_text(".undetermined", "sensors do not determine: 1")
+    browser.run_script("document.querySelector('.undetermined').open = true")
+    browser.wait_for_text(".undetermined", "Bodies in store: 0 to 600")

@@ -14,6 +14,7 @@ from ground_truth.simulation import GroundTruth
 from ground_truth.situations import HOUR
 from local_cluster import wait_until
 from support.api_contract import ApiClient
+from support.what_if_support import run_scenario
 
 
 def create_sensor(name, kind):
@@ -161,7 +162,8 @@ def test_kpis_and_forecast_of_a_cluster_list_the_store(start_module_cluster):
     api = ApiClient(cluster)
     wait_until(lambda: api.send_request("GET", "/v1/forecast").status == 200)
     expected = {"quantity": "part_count", "objects": ["store"], "object_count": 1}
-    for path in ("/v1/kpis", "/v1/forecast"):
+    scenario_path = f"/v1/scenarios/{run_scenario(api, horizon='1m')['id']}"
+    for path in ("/v1/kpis", "/v1/forecast", scenario_path):
         answer = api.get_json(path)
         assert answer["undetermined"] == [expected | {"min": 0, "max": 600}]
         assert answer["undetermined_count"] == 1

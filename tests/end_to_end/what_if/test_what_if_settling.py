@@ -105,6 +105,7 @@ def test_short_extension_reports_the_jobs_that_are_still_inside(api):
     scenario = run_scenario(api, baseline=True, extension="1h", **request)
     result = scenario["result"]
     assert (result["is_settled"], result["pending_job_difference"]) == (False, -30)
+    assert result["extension"]["overall"] is None
     report = read_report(api, scenario)
     assert "not settled; jobs of difference still in the plant: -30.0" in report
     assert "overall" not in report

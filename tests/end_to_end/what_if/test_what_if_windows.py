@@ -161,7 +161,7 @@ def test_forecast_is_the_result_of_its_whole_ensemble(example_api):
 
 def test_alternatives_equal_separate_what_ifs_and_are_ranked(example_api):
     request = {"horizon": "4h", "at": example_api.cluster.get_commit_point()}
-    request |= {"replications": 5, "baseline": True, "extension": "1h"}
+    request |= {"replications": 5, "baseline": True, "extension": "100h"}
     common = [{"object": "body-store", "set": {"capacity": "+5"}}, {"watch": "P0-90"}]
     change_lists = [[{"object": "booth", "stop_for": x}] for x in ("2h", "3h")] + [[]]
     alternatives = [{"changes": changes} for changes in change_lists]

@@ -169,7 +169,20 @@ export type Kpis = Record<string, number | null> & {
   bottleneck: string | null;
 };
 
-export interface KpiReport {
+export interface UndeterminedValue {
+  quantity: "part_count" | "job_count";
+  objects: string[];
+  object_count: number;
+  min: number;
+  max: number | null;
+}
+
+export interface UndeterminedValues {
+  undetermined?: UndeterminedValue[];
+  undetermined_count?: number;
+}
+
+export interface KpiReport extends UndeterminedValues {
   from: string;
   to: string;
   plant: Kpis;
@@ -320,7 +333,7 @@ export interface Change {
   watch?: string;
 }
 
-export interface Scenario {
+export interface Scenario extends UndeterminedValues {
   id: string;
   status: "queued" | "running" | "done" | "failed" | "cancelled";
   progress: number;
@@ -338,6 +351,6 @@ export interface Scenario {
   result?: ScenarioResult | null;
 }
 
-export interface Forecast {
+export interface Forecast extends UndeterminedValues {
   result: ScenarioResult;
 }

@@ -11,6 +11,7 @@ import {
 import { PlantLink } from "../common/links";
 import { ResourceCard } from "../common/resource_card";
 import { STATUSES } from "../common/statuses";
+import { UndeterminedList } from "../common/undetermined_list";
 import type { KpiReport, Kpis } from "../data/types";
 import { type TimeSelection, useInterval } from "./time_selection";
 
@@ -97,6 +98,7 @@ export function KpiPanel(props: {
               {formatTimeRange(from, to)}
             </p>
             <KpiDetails kpis={area ? areas[area] : plant} />
+            {!area && <UndeterminedList answer={report.data} />}
           </>
         )
       }

@@ -12,7 +12,6 @@ import {
   describeTarget,
   formatProbabilityInterval,
   formatRunCount,
-  getOverallLabel,
 } from "./result_answers";
 import {
   BottleneckCell,
@@ -46,9 +45,7 @@ export function ComparisonTable(props: {
   const plantSuffix = area ? ", whole plant" : "";
   const rankRows: Row[] = [
     [
-      result.is_settled === false
-        ? `Order so far: ${KPIS[rankKpi].label}${plantSuffix}`
-        : `Rank: ${KPIS[rankKpi].label}${result.extension ? ", overall" : ""}${plantSuffix}`,
+      `Rank: ${KPIS[rankKpi].label}${result.extension ? ", overall" : ""}${plantSuffix}`,
       ({ rank }) => rank,
     ],
     [
@@ -78,7 +75,7 @@ export function ComparisonTable(props: {
   }
   if (result.extension?.overall) {
     rows.push([
-      getOverallLabel(result),
+      "Overall",
       ({ extension }) => renderCost(extension?.overall ?? undefined),
     ]);
   }

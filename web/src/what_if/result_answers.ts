@@ -95,11 +95,6 @@ export function describeDeparture(
   ];
 }
 
-/** Labels the figures that cover the window and the extension. */
-export function getOverallLabel(result: ScenarioResult): string {
-  return result.is_settled === false ? "So far" : "Overall";
-}
-
 /** Returns the answers to the questions of a request, with their intervals. */
 export function listAnswers(result: ScenarioResult, target?: Target): Tile[] {
   const { job_count: jobs } = result.plant;
@@ -112,7 +107,7 @@ export function listAnswers(result: ScenarioResult, target?: Target): Tile[] {
     const { to, beyond, overall } = result.extension;
     const periods = {
       [`Beyond the window, until ${formatDateTime(to)}`]: beyond,
-      [getOverallLabel(result)]: overall,
+      Overall: overall,
     };
     for (const [label, totals] of Object.entries(periods)) {
       if (!totals) continue;

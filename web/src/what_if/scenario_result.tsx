@@ -4,6 +4,7 @@ import { SelectField } from "../common/controls";
 import { formatTimeRange } from "../common/format";
 import { replaceParameters, useLocation } from "../common/location";
 import { ResourceCard, ResourceView } from "../common/resource_card";
+import { UndeterminedList } from "../common/undetermined_list";
 import { formatQuery } from "../data/api";
 import type { Scenario, ScenarioResult, Target } from "../data/types";
 import {
@@ -100,6 +101,7 @@ export function ResultCards<T extends ResultSource>(props: {
               requestedCount={request?.replications}
             />
             {request && <EarlyChangeNotice request={request} result={result} />}
+            <UndeterminedList answer={props.resource.data} />
             {!result.alternatives && (
               <>
                 <Tiles values={listAnswers(result, request?.target)} />
