@@ -325,6 +325,37 @@ TEST(EstimatesTest, VerdictRatesUseTheReportedInspections) {
   }
 }
 
+// The plant takes 66 s for a job of 60 s, so the model is 4 hours ahead when
+// the sensors return, and inspects nothing until the counter has caught up.
+TEST(EstimatesTest, OutageOfASlowPlantKeepsTheScrapRate) {
+  Json check = create_station("check", 50 * kSecond);
+  check.update({{"type", "inspection"}, {"scrap_rate", 0.1}});
+  for (const std::string counted : {"coat", "check"}) {
+    for (const bool reports_passes : {true, false}) {
+      TestPlant live(format_series({create_station("coat", kMinute), check},
+                                   {create_sensor(counted, "counter"),
+                                    create_sensor("check", "verdict")}));
+      for (int job = 1; job <= 5000; ++job) {
+        const Duration time = 66 * kSecond * job;
+        if (job == 1000) {
+          live.add_reading(time, counted + ".counter",
+                           Value::from_bad_quality());
+          live.add_reading(time, "check.verdict", Value::from_bad_quality());
+        }
+        if (job >= 1000 && job < 3600) continue;
+        if (job % 10 == 0 || reports_passes)
+          live.add_reading(time - kSecond, "check.verdict",
+                           job % 10 == 0 ? "scrap" : "pass");
+        live.add_reading(time, counted + ".counter", job);
+      }
+      live.run_until(66 * kSecond * 5000);
+      EXPECT_NEAR(get_estimates(live, "check")["scrap_rate"]["estimated"], 0.1,
+                  0.002)
+          << "counted=" << counted << ", reports_passes=" << reports_passes;
+    }
+  }
+}
+
 TEST(EstimatesTest, PartsThatTheModelMarksAreLeftOutOfTheVerdictRates) {
   Json check = create_station("check", 50 * kSecond);
   check["type"] = "inspection";

@@ -18,6 +18,8 @@ constexpr int kMaxGateDistance = 256;
 constexpr std::uint16_t kMaxQueriedGateCount = 8;
 // The inspections from one kFlowGateQuery to the next.
 constexpr std::uint32_t kGateQueryInterval = 8;
+// Exceeds the parts between a gate and an inspection, and the pending verdicts.
+constexpr int kMaxRecoveryInspectionCount = 256;
 
 struct PlannedStopMessage {
   MessageKind kind = MessageKind::kPlannedStop;
@@ -172,6 +174,20 @@ bool poll_flow_gates(Step& step) {
                               .number = step.get_index()});
   }
   return is_closed;
+}
+
+// Returns whether the verdict of this inspection is a sample. A model that got
+// ahead during bad quality pauses, and the failures of that pause then go to
+// consecutive parts. So each guessed verdict excludes a later one.
+bool advance_verdict_recovery(Step& step) {
+  const auto* const found = step.get_view().find_record<VerdictRecord>();
+  if (found == nullptr) return false;
+  const bool is_guessed = found->last_verdict == Verdict::kNone;
+  if (!is_guessed && found->recovery_count == 0) return true;
+  std::uint16_t& count = step.modify_record(found).recovery_count;
+  count = static_cast<std::uint16_t>(
+      std::min(count + (is_guessed ? 1 : -1), kMaxRecoveryInspectionCount));
+  return false;
 }
 
 bool has_equal_job_times(const ObjectDefinition& former,
@@ -345,7 +361,7 @@ void observe_inspection(Step& step) {
   const std::size_t rework_output = object.count_regular_outputs();
   const Verdict verdict =
       step.get_view().copy_record<VerdictRecord>().last_verdict;
-  const bool has_verdicts = verdict != Verdict::kNone;
+  const bool has_verdicts = advance_verdict_recovery(step);
   const bool reports_rework =
       has_verdicts || has_closed_dependency(step, rework_output);
   if (!reports_rework &&

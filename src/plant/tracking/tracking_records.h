@@ -665,7 +665,8 @@ struct VerdictRecord {
   Verdict last_verdict = Verdict::kNone;
   // Whether the sensor has repeated a verdict too soon for another inspection.
   bool is_level = false;
-  std::uint16_t reserved = 0;
+  // The next inspections that estimates leave out because of bad quality.
+  std::uint16_t recovery_count = 0;
 };
 
 // On an inspection with a closed gate.
