@@ -112,8 +112,6 @@ def check_restatement(cluster: FaultyCluster, sent_path: Path, end: int) -> None
     digests = {"restate": restated["digest"], "simulate": simulated["digest"]}
     print(json.dumps(digests), flush=True)
     assert restated["digest"] == simulated["digest"]
-    # `simulate` does not report this KPI.
-    del restated["plant"]["observed_share"]
     assert restated["plant"] == simulated["kpis"]["plant"]
 
 

@@ -6,6 +6,7 @@
 #include <iostream>
 #include <memory>
 #include <nlohmann/json.hpp>
+#include <optional>
 #include <set>
 
 #include "base/files.h"
@@ -21,6 +22,7 @@
 #include "plant/file/plant_file.h"
 #include "plant/kpi/deadlock.h"
 #include "plant/kpi/kpi.h"
+#include "plant/kpi/observed_time.h"
 #include "plant/kpi/parts.h"
 #include "plant/kpi/state_json.h"
 #include "plant/kpi/undetermined.h"
@@ -141,8 +143,38 @@ Json list_deadlocks(const plant::PlantDefinition& definition,
   return deadlocks;
 }
 
+// The counters at the start of a run, from which its KPIs are measured.
+class KpiOrigin {
+ public:
+  KpiOrigin(const plant::PlantModel& model, const Snapshot& snapshot)
+      : definition_(model.get_definition()),
+        totals_(plant::count_kpis(definition_, snapshot)) {
+    if (model.get_mode() == plant::Mode::kLive)
+      observed_times_ = plant::count_observed_times(definition_, snapshot, {});
+  }
+
+  Json describe_kpis_until(const Snapshot& snapshot) const {
+    Json kpis = convert_to_json(
+        definition_,
+        derive_kpi_report(definition_, totals_,
+                          plant::count_kpis(definition_, snapshot)));
+    if (observed_times_) {
+      plant::add_observed_shares(
+          definition_, *observed_times_,
+          plant::count_observed_times(definition_, snapshot, {}), kpis);
+    }
+    return kpis;
+  }
+
+ private:
+  const plant::PlantDefinition& definition_;
+  const plant::KpiTotals totals_;
+  // Only a replay of --readings has them.
+  std::optional<plant::ObservedTimes> observed_times_;
+};
+
 Json describe_result(const plant::PlantDefinition& definition,
-                     const plant::KpiTotals& initial_kpis,
+                     const KpiOrigin& origin,
                      const plant::SimulationResult& result) {
   const Snapshot& snapshot = result.snapshot;
   const plant::PartTotals parts = plant::count_parts(definition, snapshot);
@@ -153,28 +185,24 @@ Json describe_result(const plant::PlantDefinition& definition,
                           {"object", definition.objects[departure.object].name},
                           {"time", format_time(departure.time)}});
   }
-  return {
-      {"digest", format_digest(compute_digest(snapshot))},
-      {"time", format_time(snapshot.time)},
-      {"event_count", result.event_count},
-      {"rolled_back_count", result.rolled_back_count},
-      {"handoff_count", parts.handoff_count},
-      {"discrepancy_count", parts.discrepancy_count},
-      {"unaccounted_count", plant::count_unaccounted_parts(snapshot)},
-      {"failed_object_count", parts.failed_object_count},
-      {"parts", convert_to_json(parts)},
-      {"kpis", convert_to_json(
-                   definition,
-                   derive_kpi_report(definition, initial_kpis,
-                                     plant::count_kpis(definition, snapshot)))},
-      {"departures", departures},
-      {"deadlocks", list_deadlocks(definition, snapshot)}};
+  return {{"digest", format_digest(compute_digest(snapshot))},
+          {"time", format_time(snapshot.time)},
+          {"event_count", result.event_count},
+          {"rolled_back_count", result.rolled_back_count},
+          {"handoff_count", parts.handoff_count},
+          {"discrepancy_count", parts.discrepancy_count},
+          {"unaccounted_count", plant::count_unaccounted_parts(snapshot)},
+          {"failed_object_count", parts.failed_object_count},
+          {"parts", convert_to_json(parts)},
+          {"kpis", origin.describe_kpis_until(snapshot)},
+          {"departures", departures},
+          {"deadlocks", list_deadlocks(definition, snapshot)}};
 }
 
 Json describe_sample(const plant::PlantDefinition& definition,
-                     const plant::KpiTotals& initial_kpis,
+                     const KpiOrigin& origin,
                      const plant::SimulationResult& result) {
-  Json sample = describe_result(definition, initial_kpis, result);
+  Json sample = describe_result(definition, origin, result);
   Json& locations = sample["locations"] = Json::array();
   for (const plant::PartLocation& location :
        plant::list_parts(definition, result.snapshot)) {
@@ -237,8 +265,7 @@ void sample_simulation(const plant::PlantModel& model, Time end_time,
                                    format_duration(arguments.sample_interval)));
   }
   const plant::PlantDefinition& definition = model.get_definition();
-  const plant::KpiTotals initial_kpis =
-      plant::count_kpis(definition, result.snapshot);
+  const KpiOrigin origin(model, result.snapshot);
   const auto initial_flows =
       plant::list_flow_samples(definition, result.snapshot);
   std::ofstream file(arguments.samples_path);
@@ -247,7 +274,7 @@ void sample_simulation(const plant::PlantModel& model, Time end_time,
     advance_simulation(
         model, time + std::min(arguments.sample_interval, end_time - time),
         arguments.thread_count, inputs, result);
-    Json sample = describe_sample(definition, initial_kpis, result);
+    Json sample = describe_sample(definition, origin, result);
     if (!arguments.readings_path.empty())
       sample["kpis"].update(plant::describe_undetermined_values(
           definition, initial_flows,
@@ -308,8 +335,7 @@ void run_simulate(const SimulateArguments& arguments) {
   plant::SimulationResult result = {create_initial_snapshot(model, start_time)};
   if (arguments.readings_path.empty())
     hold_ordered_sources(model, inputs, result.snapshot);
-  const plant::KpiTotals initial_kpis =
-      plant::count_kpis(*definition, result.snapshot);
+  const KpiOrigin origin(model, result.snapshot);
 
   const auto begin = std::chrono::steady_clock::now();
   std::span<const Reading> remaining_inputs = inputs;
@@ -323,7 +349,7 @@ void run_simulate(const SimulateArguments& arguments) {
   const std::chrono::duration<double> wall_time =
       std::chrono::steady_clock::now() - begin;
 
-  Json report = describe_result(*definition, initial_kpis, result);
+  Json report = describe_result(*definition, origin, result);
   report["wall_seconds"] = wall_time.count();
   if (!reading_counts.is_null()) report["readings"] = reading_counts;
   for (const ObjectState& state : result.snapshot.objects) {

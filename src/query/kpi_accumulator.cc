@@ -17,24 +17,6 @@ constexpr ModelVersion kFirstCoverageModelVersion = 4;
 constexpr ModelVersion kFirstObservedShareModelVersion = 5;
 constexpr ModelVersion kFirstUndeterminedModelVersion = 5;
 
-void add_observed_shares(const plant::PlantDefinition& definition,
-                         const KpiSample& from, const KpiSample& to,
-                         json& report) {
-  const auto add_share = [&](std::optional<plant::AreaIndex> area, json& kpis) {
-    const std::optional<double> share = plant::derive_observed_share(
-        from.observed_times, to.observed_times, area);
-    kpis["observed_share"] = share ? json(*share) : json();
-  };
-  if (report.contains("object")) return add_share({}, report["object"]);
-  add_share({}, report["plant"]);
-  json& areas = report["areas"];
-  for (std::size_t area = 0; area < definition.areas.size(); ++area) {
-    if (const auto kpis = areas.find(definition.areas[area]);
-        kpis != areas.end())
-      add_share(area, *kpis);
-  }
-}
-
 }  // namespace
 
 KpiAccumulator::KpiAccumulator(const pb::Genesis& genesis,
@@ -159,7 +141,8 @@ json KpiAccumulator::describe_interval(const PlantVersion& plant,
                   duration, kpis);
   }
   if (end.model_version >= kFirstObservedShareModelVersion)
-    add_observed_shares(definition, sums.from, sums.to, report);
+    plant::add_observed_shares(definition, sums.from.observed_times,
+                               sums.to.observed_times, report);
   return report;
 }
 

@@ -1,6 +1,7 @@
 #include "plant/kpi/observed_time.h"
 
 #include <algorithm>
+#include <nlohmann/json.hpp>
 #include <numeric>
 
 #include "base/cooperative_yield.h"
@@ -122,6 +123,24 @@ std::optional<double> derive_observed_share(const ObservedTimes& from,
   return static_cast<double>(last.observed_milliseconds -
                              first.observed_milliseconds) /
          static_cast<double>(total);
+}
+
+void add_observed_shares(const PlantDefinition& definition,
+                         const ObservedTimes& from, const ObservedTimes& to,
+                         nlohmann::json& report) {
+  using nlohmann::json;
+  const auto add_share = [&](std::optional<AreaIndex> area, json& kpis) {
+    const std::optional<double> share = derive_observed_share(from, to, area);
+    kpis["observed_share"] = share ? json(*share) : json();
+  };
+  if (report.contains("object")) return add_share({}, report["object"]);
+  add_share({}, report["plant"]);
+  json& areas = report["areas"];
+  for (std::size_t area = 0; area < definition.areas.size(); ++area) {
+    if (const auto kpis = areas.find(definition.areas[area]);
+        kpis != areas.end())
+      add_share(area, *kpis);
+  }
 }
 
 }  // namespace twinwarp::plant

@@ -5,6 +5,7 @@
 
 #include <cstdint>
 #include <map>
+#include <nlohmann/json_fwd.hpp>
 #include <optional>
 
 #include "kernel/snapshot.h"
@@ -47,5 +48,11 @@ ObservedTimes count_observed_times(const PlantDefinition& definition,
 std::optional<double> derive_observed_share(const ObservedTimes& from,
                                             const ObservedTimes& to,
                                             std::optional<AreaIndex> area);
+
+// Adds observed_share to the object, or else to the plant and the areas, of
+// `report`, which has the form of GET /v1/kpis.
+void add_observed_shares(const PlantDefinition& definition,
+                         const ObservedTimes& from, const ObservedTimes& to,
+                         nlohmann::json& report);
 
 }  // namespace twinwarp::plant

@@ -83,8 +83,10 @@ def test_restated_state_equals_a_simulation_of_all_readings(outage, tmp_path):
         *("simulate", api.cluster.plant, "--seed", status["seed"], "--readings", path),
         *("--start", start_time, "--duration", f"{end - start_time}ns"),
     )
-    report = restate_interval(api, readings[0]["time"], end)
+    report = restate_interval(api, start_time, end)
     assert report["digest"] == simulated["digest"]
+    assert report["plant"] == simulated["kpis"]["plant"]
+    assert 0 < report["plant"]["observed_share"] < 1
     assert report["late_reading_count"] == 90
 
 
