@@ -51,11 +51,11 @@ struct RowParser {
     const bool is_second_half_of_crlf =
         cells.empty() && terminator == '\n' && self.last_terminator == '\r';
     self.last_terminator = terminator;
+    self.row.column_count = cells.size();
     self.is_stopped = self.is_ambiguous_row();
     if (self.is_stopped) return;
     self.remaining_text = self.unparsed_text;
     if (is_second_half_of_crlf) return;
-    self.row.column_count = cells.size();
     while (!cells.empty() && cells.back().empty()) cells.pop_back();
     if (!cells.empty()) self.handle_row(self.row);
     cells.clear();
@@ -68,7 +68,7 @@ struct RowParser {
   }
 
   bool is_ambiguous_row() const {
-    if (header == nullptr || row.number <= header->row.number) return false;
+    if (header == nullptr) return false;
     std::string_view text = get_row_text();
     const std::size_t quote_index = text.find('"');
     if (quote_index == std::string_view::npos ||
@@ -80,7 +80,10 @@ struct RowParser {
       if (header->is_valid_row(consume_unquoted_row(text, header->separator)))
         ++valid_count;
     }
-    return valid_count == 2;
+    if (valid_count == 0) return false;
+    if (!header->is_valid_row(row)) return true;
+    // One line is the row's own. If a header is a valid row, any text is.
+    return valid_count == 2 && row.number > header->row.number;
   }
 
   const std::function<void(CsvRow&)>& handle_row;
@@ -104,7 +107,7 @@ struct InvalidRow {
 };
 
 // Stops after the row `last_number`, at a row with invalid quoting, or at an
-// ambiguous row below `header`.
+// ambiguous row of the table with `header`.
 std::optional<InvalidRow> parse_rows(
     std::string_view text, char separator, std::size_t last_number,
     const std::function<void(CsvRow&)>& handle_row,
@@ -326,7 +329,7 @@ absl::Status read_csv_rows(
       InvalidCsvRow result{
           fmt::format("row {}: a quotation mark {}", first_number, reason),
           consume_unquoted_row(lines, header.separator)};
-      if (!handle_invalid_row)
+      if (!handle_invalid_row || first_number <= header.row.number)
         return absl::InvalidArgumentError(result.message);
       result.unquoted_row.number = first_number;
       handle_invalid_row(result);

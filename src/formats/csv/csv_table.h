@@ -84,8 +84,9 @@ struct InvalidCsvRow {
 // repeats of the header. Adds the number of title
 // rows and repeated headers to `skipped_count`, unless that is null. Invalid
 // quoting fails the call, or else goes to `handle_invalid_row`, and the next
-// line starts a row. If two lines of a row satisfy header.is_valid_row, its
-// quotation marks may be stray ones, so each of its lines is invalid.
+// line starts a row. If a row hides a line that satisfies header.is_valid_row,
+// its quotation marks may be stray ones, so each of its lines is invalid. In
+// the header or above it, that fails the call.
 absl::Status read_csv_rows(
     std::string_view text, const CsvHeader& header,
     const std::function<void(CsvRow&)>& handle_row,

@@ -663,6 +663,19 @@ TEST_F(HistorianCsvTest, TwoStrayQuotationMarksHideNoRow) {
   }
 }
 
+TEST_F(HistorianCsvTest, HeaderTitleAndUnitsHideNoRow) {
+  for (const char* const text :
+       {"time,tag,value,\"note\n$1,a,1,x\n$2,a,2,5\"\n$3,a,3",
+        "time,tag,value,\"note\n$1,a,1,5\"\n$2,a,2",
+        "\"time,a\n$1,1\"\ntime,a\n$2,2",
+        "time,a,note\n,mm,\"text\n$1,1,5\"\n$2,2"}) {
+    EXPECT_THAT(parse_text(text), ElementsAre(HasSubstr("encloses"))) << text;
+  }
+  options.handle_invalid_row = [](const std::string& /*message*/) {};
+  EXPECT_THAT(parse_text("time,a,\"note\n$1,1,5\"\n$2,2"),
+              ElementsAre(HasSubstr("in row 1 encloses")));
+}
+
 TEST_F(HistorianCsvTest, RowsAroundTwoMergedRowsAreRead) {
   const std::string text =
       "note,time,tag,value\n,$1,a,1\n\"new,$2,a,2\n5\",$3,\"a\",3\n,$4,a,4";
