@@ -22,6 +22,7 @@ from checker.record import Record
 from checker.retention import check_retention
 from checker.revisions import Revisions
 from checker.settings_changes import check_settings_order
+from checker.source_deletions import check_source_deletions
 
 _MAX_EXAMPLE_COUNT = 3
 
@@ -62,6 +63,7 @@ def check_record(directory: Path, checks_lag: bool = True) -> dict[str, Any]:
             capacity_changes.check_admissions(record, history),
         ),
         "N5 late archive": late_archive_checks.check_late_archive(record, writes),
+        "I10 deletions": check_source_deletions(record),
         "Q3 retention": check_retention(record),
         "HTTP statuses": commit_checks.check_statuses(record, revisions, reports),
     }

@@ -118,8 +118,9 @@ def _decode_response(path: str, reply: Reply) -> Any:
         # The first two releases have no `settings`.
         summary["retention"] = response.get("settings", {}).get("retention")
         summary["history_start"] = response.get("history_start")
-        states = {x["state"] for x in response["sources"] if x["holding"]}
-        return summary | {"has_lagging_source": "behind" in states}
+        states = {x["name"]: x["state"] for x in response["sources"] if x["holding"]}
+        summary["holding_sources"] = list(states)
+        return summary | {"has_lagging_source": "behind" in states.values()}
     if path.startswith("/v1/scenarios/") and response.get("result"):
         response["result"] = _compute_digest(json.dumps(response["result"]).encode())
     return response

@@ -16,6 +16,7 @@ from checker.readers import Reader, submit_scenario_pair
 from checker.record import HOLDING_PREFIX, Recorder, RecordingClient
 from checker.retention import shorten_retention
 from checker.settings_changes import SettingsWriter
+from checker.source_deletions import TransientWriter
 from checker.writers import (
     BacklogWriter,
     HoldingWriter,
@@ -42,6 +43,7 @@ ACTIVITIES = (
     "backup",
     "capacities",
     "retention",
+    "deletions",
 )
 
 _STATE_KINDS = ("analog", "fault", "running", "presence", "count")
@@ -207,6 +209,9 @@ class Workload:
             self.recorder.add_note("lapsing_source", "lapsing")
             workers.start_periodic(partial(lapsing.send_readings, 50), 0.1, 0.1)
             sources.append("lapsing")
+        if "deletions" in self._activities:
+            transient = create_writer(TransientWriter, "transient")
+            workers.start_periodic(transient.run_source, 1.5)
         for index in range(3 if "backlog" in self._activities else 0):
             backlog = create_writer(BacklogWriter, f"backlog-{index}")
             workers.start_periodic(backlog.send_readings, 0.2)

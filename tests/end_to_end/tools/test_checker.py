@@ -449,3 +449,12 @@ def test_checks_retention(tmp_path, start_second, query_second, status, is_valid
     run["query"] = create_exchange(24, path, {}, status)
     expected = set() if is_valid else {"Q3 retention"}
     assert list_failed_checks(tmp_path, run, history) == expected
+
+
+@pytest.mark.parametrize("second, checks", [(24, set()), (21, {"I10 deletions"})])
+def test_rejects_hold_of_deleted_source(tmp_path, second, checks):
+    run, history = create_valid_run()
+    run["deletion"] = create_exchange(second, "/v1/sources/transient-0", "", 204)
+    run["deletion"].method = "DELETE"
+    run["status23"].response["holding_sources"] = ["transient-0"]
+    assert list_failed_checks(tmp_path, run, history) == checks
