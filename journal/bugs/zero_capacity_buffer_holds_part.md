@@ -12,3 +12,10 @@
   part went elsewhere meanwhile, and in the live twin directly before a reader, which grants no credit ahead
   of its sighting.
 - **Fixed since.** The cases before a reader and after a live change have their own fixes; see [zero_buffer_holds_part_before_reader](zero_buffer_holds_part_before_reader.md) and [zero_capacity_change_blocks_merge](zero_capacity_change_blocks_merge.md).
+
+## Chains of such buffers
+
+- **Cause:** only the split granted a credit for a particular part. A buffer before it passed that on as a plain credit, which its sender used for another part.
+- **Fix:** every buffer that leads through buffers to such a split grants credits for one part. When the part that it admits next changes, it returns its credits and requests again.
+- **Deadlocks:** an empty split waited for all its outputs, so a free one that the part cannot take hid a cycle. Detection now uses the requested part.
+- **Tests:** `ZeroCapacityTest.NetworkOfBuffersHoldsNoPart` and `DeadlockThroughASplitIsListedAlsoDuringAStop`, on 200 random networks each. Both failed before.

@@ -274,11 +274,6 @@ struct alignas(kCacheLineSize) ObjectDefinition {
     return !is_device() && type <= ObjectType::kAgv;
   }
   bool holds_bodies() const { return !is_feeder && !holds_components; }
-  // Whether at capacity 0 it grants a credit for a particular part.
-  bool may_route_requests() const {
-    return type == ObjectType::kBuffer &&
-           (routing == Routing::kVariant || routing == Routing::kColor);
-  }
   // Without the rework link.
   std::size_t count_regular_outputs() const {
     return outputs.size() - (has_rework_output ? 1 : 0);
@@ -325,6 +320,9 @@ struct alignas(kCacheLineSize) ObjectDefinition {
   bool has_pitch = false;
   bool has_variant_times = false;
   bool has_component_variants = false;
+  // Whether at capacity 0 it grants a credit for a particular part: it is a
+  // buffer that routes by variant or color, or leads through buffers to one.
+  bool may_route_requests = false;
   // Whether a part may take another output after its request to a successor
   // with may_route_requests.
   bool may_abandon_requests = false;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "plant/definition/flow_graph.h"
 #include "plant/file/plant_draft.h"
 
 namespace twinwarp::plant {
@@ -116,13 +117,33 @@ void create_links(PlantDraft& draft, ObjectIndex index,
         .crosses_areas = draft.plant.objects[sender].area != object.area,
         .delay = fields.link_delay};
     object.inputs.push_back(link);
-    draft.plant.objects[sender].may_abandon_requests |=
-        successors.size() > 1 && object.may_route_requests();
     Links& outputs = draft.plant.objects[sender].outputs;
     outputs.resize(successors.size());
     Link& output = outputs[link.peer_link] = link;
     output.peer = index;
     output.peer_link = object.inputs.size() - 1;
+  }
+}
+
+void mark_request_routers(ObjectDefinitions& objects) {
+  const auto is_buffer = [&](ObjectIndex index) {
+    return objects[index].type == ObjectType::kBuffer;
+  };
+  const auto is_split = [&](ObjectIndex index) {
+    return is_buffer(index) && (objects[index].routing == Routing::kVariant ||
+                                objects[index].routing == Routing::kColor);
+  };
+  for (const ObjectIndex index : collect_reachable_objects(
+           objects, filter_object_indexes(objects, is_split),
+           &ObjectDefinition::inputs,
+           [&](const ObjectDefinition&, const Link& link) {
+             return is_buffer(link.peer);
+           })) {
+    objects[index].may_route_requests = true;
+    for (const Link& link : objects[index].inputs) {
+      ObjectDefinition& sender = objects[link.peer];
+      sender.may_abandon_requests = sender.outputs.size() > 1;
+    }
   }
 }
 
@@ -196,6 +217,7 @@ void link_objects(PlantDraft& draft) {
   for (ObjectIndex index = 0; index < plant.objects.size(); ++index) {
     create_links(draft, index, std::move(predecessors[index]));
   }
+  mark_request_routers(plant.objects);
   for (ObjectIndex index = 0; index < plant.objects.size(); ++index) {
     if (plant.objects[index].type == ObjectType::kOven)
       configure_oven(draft, index);

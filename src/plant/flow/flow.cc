@@ -155,12 +155,19 @@ std::optional<Part> find_requested_part(Step& step, std::size_t input) {
   const auto* const record =
       step.get_view().find_record<RequestedPartRecord>(input);
   if (record == nullptr) return std::nullopt;
-  return Part{.variant = static_cast<std::uint8_t>(record->variant),
-              .color = static_cast<std::uint8_t>(record->color)};
+  return record->get_part();
+}
+
+bool has_same_route_attributes(const Part& left, const Part& right) {
+  return left.variant == right.variant && left.color == right.color;
 }
 
 // The same for the part that it admits next.
 std::optional<Part> find_requested_part(Step& step) {
+  for (std::size_t input = 0; input < step.get_input_count(); ++input) {
+    if (step.get_input(input).granted_count > 0)
+      return find_requested_part(step, input);
+  }
   const std::optional<std::size_t> input = find_next_request(step);
   return input ? find_requested_part(step, *input) : std::nullopt;
 }
@@ -273,7 +280,7 @@ void grant_credits(AnyStep auto& step) {
     step.get_input(*input).request_order = 0;
     ++core.granted_count;
     if (step.kHasSpecialRules && step.get_capacity() == 0 &&
-        step.get_object().may_route_requests()) {
+        step.get_object().may_route_requests) {
       send_part_credit(step, *input);
     } else {
       send_credits(step, *input, 1);
@@ -281,14 +288,45 @@ void grant_credits(AnyStep auto& step) {
   }
 }
 
+// Withdraws the requests that named another part, so that the next part
+// names itself.
+[[gnu::cold, gnu::noinline]] void reset_part_requests(Step& step) {
+  for (std::size_t output = 0; output < step.get_core().output_count;
+       ++output) {
+    if (step.get_plant()
+            .objects[step.get_output_links()[output].peer]
+            .may_route_requests)
+      step.get_output(output).request = Request::kNone;
+  }
+}
+
+// The requests and credits of a buffer without slots cover only one part.
+void update_forwarded_part(Step& step) {
+  constexpr auto kKey = RequestedPartRecord::kForwardedKey;
+  const std::optional<Part> part = find_requested_part(step);
+  const std::optional<Part> former = find_requested_part(step, kKey);
+  if (!part || (former && has_same_route_attributes(*part, *former))) return;
+  step.upsert_record<RequestedPartRecord>(kKey) = {part->variant, part->color};
+  reset_part_requests(step);
+  for (std::size_t output = 0; output < step.get_core().output_count;
+       ++output) {
+    const Link& link = step.get_output_links()[output];
+    if (link.credit_mode == CreditMode::kOnRequest &&
+        step.get_plant().objects[link.peer].may_route_requests &&
+        step.get_output(output).credit_count > 0) {
+      release_credits(step, output, false);
+    }
+  }
+}
+
 // A buffer without slots passes requests on, so that it can grant a credit for
 // the one that it gets. Returns whether it needs its credits.
 bool forward_requests(AnyStep auto& step) {
+  if (!step.kHasSpecialRules || step.get_capacity() != 0) return false;
+  if (step.get_object().may_route_requests && step.get_core().part_count == 0)
+    update_forwarded_part(step);
+  if (!is_admitting(step)) return false;
   const Core& core = step.get_core();
-  if (!step.kHasSpecialRules || step.get_capacity() != 0 ||
-      !is_admitting(step)) {
-    return false;
-  }
   const bool is_expecting_part =
       core.granted_count > 0 || find_next_request(step) ||
       std::any_of(step.get_object().inputs.begin(),
@@ -371,18 +409,6 @@ std::uint32_t select_leaving_part(const AnyStep auto& step) {
   return forms_batches(step) ? select_batch_part(step) : 0;
 }
 
-// Withdraws the requests that named the part that has left, so that the next
-// part names itself.
-[[gnu::cold, gnu::noinline]] void reset_part_requests(Step& step) {
-  for (std::size_t output = 0; output < step.get_core().output_count;
-       ++output) {
-    if (step.get_plant()
-            .objects[step.get_output_links()[output].peer]
-            .may_route_requests())
-      step.get_output(output).request = Request::kNone;
-  }
-}
-
 // If this is inlined, every hand-off unpacks and repacks the bit-fields.
 [[gnu::noinline]] Part clear_area_flags(Part part) {
   part.is_inspected_in_area = part.has_failed_in_area = false;
@@ -415,15 +441,16 @@ std::uint64_t send_part(AnyStep auto& step, std::uint32_t position,
 
 void record_selected_output(Step& step) {
   if (step.get_object().routing != Routing::kPercentage ||
-      step.get_core().part_count == 0) {
+      (step.get_core().part_count == 0 && step.get_capacity() > 0)) {
     return;
   }
-  const std::size_t output = select_fixed_output(step, step.get_slot(0).part);
+  const std::size_t output = select_fixed_output(step, Part{});
   step.upsert_record<SelectedOutputRecord>().output = output;
 }
 
 void finish_event(AnyStep auto& step) {
-  if (!step.is_running()) record_selected_output(step);
+  if (!step.is_running() || (step.kHasSpecialRules && step.get_capacity() == 0))
+    record_selected_output(step);
   if (has_deferred_revocation(step)) complete_revocations(step);
   release_shared_credits(step);
   if (step.kHasSpecialRules && step.has_type(ObjectType::kTransfer)) {
@@ -477,8 +504,7 @@ void receive_part_credit(Step& step, const Message& message) {
       step.get_core().part_count > 0
           ? step.get_slot(select_leaving_part(step)).part
           : find_requested_part(step);
-  if (part && (part->variant != message.part.variant ||
-               part->color != message.part.color))
+  if (part && !has_same_route_attributes(*part, message.part))
     release_credits(step, message.link, false);
 }
 

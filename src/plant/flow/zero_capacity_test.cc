@@ -1,6 +1,8 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <random>
+
 #include "plant/testing/invariants.h"
 #include "plant/testing/test_plant.h"
 
@@ -64,6 +66,106 @@ TEST(ZeroCapacityTest, CreditCoversOnlyTheRequestedPart) {
     ASSERT_EQ(plant.count_held(is_suv ? "large" : "small"), 1) << time;
     check_credits(plant.get_definition(), plant.take_snapshot());
   }
+}
+
+// Stations s0 to s2 supply the buffers b0 to b3 of capacity 0, which lead to
+// each other and to the stations t0 to t2. With `has_loop`, t0 leads to s0.
+nlohmann::json draw_buffer_network(std::uint32_t seed, bool has_loop) {
+  std::mt19937 random(seed);
+  const std::vector<std::string> targets = {"b0", "b1", "b2", "b3",
+                                            "t0", "t1", "t2"};
+  nlohmann::json objects = {{{"name", "out"}, {"type", "sink"}}};
+  const auto add_station = [&](const std::string& name, const char* next) {
+    objects.push_back({{"name", name},
+                       {"type", "station"},
+                       {"cycle_time", fmt::format("{}s", 20 + random() % 130)},
+                       {"next", {next}}});
+  };
+  // Adds a random output among the targets after `index`.
+  const auto add_split = [&](std::size_t index) {
+    nlohmann::json& object = objects.back();
+    const std::string& other =
+        targets[index + 1 + random() % (targets.size() - index - 1)];
+    if (random() % 4 == 0) return;
+    object["next"].push_back(other);
+    object["routing"] = std::array{"first_free", "round_robin", "percentage",
+                                   "color", "variant"}[random() % 5];
+    if (object["routing"] == "color") object["routes"] = {{"red", other}};
+    if (object["routing"] == "variant") object["routes"] = {{"suv", other}};
+    if (object["routing"] == "percentage")
+      object["shares"] = {{object["next"][0], 1}, {other, 1}};
+  };
+  for (std::size_t index = 0; index < 3; ++index) {
+    const std::string name = fmt::format("s{}", index);
+    objects.push_back(
+        {{"name", name + "-in"}, {"type", "source"}, {"next", name}});
+    add_station(name, targets[index].c_str());
+    add_split(index);
+    objects.push_back({{"name", fmt::format("t{}-in", index)},
+                       {"type", "source"},
+                       {"interval", "1h"},
+                       {"next", targets[4 + index]}});
+    add_station(targets[4 + index], has_loop && index == 0 ? "s0" : "out");
+  }
+  for (std::size_t index = 0; index < 4; ++index) {
+    objects.push_back({{"name", targets[index]},
+                       {"type", "buffer"},
+                       {"capacity", 0},
+                       {"next", {targets[index + 1]}}});
+    add_split(index + 1);
+  }
+  return {{"format", 1},
+          {"objects", objects},
+          {"colors", {{"red", 1}, {"white", 1}}},
+          {"variants", {{"suv", 1}, {"sedan", 1}}}};
+}
+
+TEST(ZeroCapacityTest, NetworkOfBuffersHoldsNoPart) {
+  for (std::uint32_t seed = 0; seed < 200; ++seed) {
+    const std::string file = draw_buffer_network(seed, false).dump();
+    SCOPED_TRACE(file);
+    TestPlant plant(file);
+    for (Duration time = kSecond; time < 2 * kHour; time += 37 * kSecond) {
+      plant.run_until(time);
+      for (const char* buffer : {"b0", "b1", "b2", "b3"}) {
+        ASSERT_EQ(StateView(plant.get_bytes(buffer)).get_core().part_count, 0)
+            << buffer;
+      }
+    }
+    check_credits(plant.get_definition(), plant.take_snapshot());
+    const auto shipped_count = plant.get_totals().shipped;
+    ASSERT_GT(plant.run_until(3 * kHour).get_totals().shipped,
+              shipped_count + 10);
+  }
+}
+
+TEST(ZeroCapacityTest, DeadlockThroughASplitIsListedAlsoDuringAStop) {
+  int deadlock_count = 0;
+  for (std::uint32_t seed = 0; seed < 200; ++seed) {
+    const std::string file = draw_buffer_network(seed, true).dump();
+    SCOPED_TRACE(file);
+    TestPlant plant(file);
+    const bool is_listed =
+        !plant.run_until(20 * kHour).list_deadlocks().empty();
+    const int departed_count = plant.count_departed("t0");
+    const bool is_stuck =
+        plant.run_until(30 * kHour).count_departed("t0") == departed_count;
+    ASSERT_EQ(is_listed, is_stuck);
+    deadlock_count += is_stuck ? 1 : 0;
+    for (int index = 0; index < 4; ++index) {
+      plant.add_changes(
+          fmt::format(R"({{"object":"b{}","stop_for":"50m"}})", index));
+      const bool is_listed_in_stop =
+          !plant.run_until((30 + index) * kHour + 40 * kMinute)
+               .list_deadlocks()
+               .empty();
+      ASSERT_LE(is_stuck, is_listed_in_stop) << index;
+      ASSERT_LE(is_listed_in_stop,
+                !plant.run_until((31 + index) * kHour).list_deadlocks().empty())
+          << index;
+    }
+  }
+  EXPECT_GT(deadlock_count, 50);
 }
 
 TEST(ZeroCapacityTest, ChangeBehindAnExplicitReservationIsRefused) {

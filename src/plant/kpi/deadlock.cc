@@ -36,11 +36,20 @@ bool is_paused(const Core& core) {
                                 core.activity == Activity::kOffShift);
 }
 
-// Whether the first part may leave by `output` once the object runs again.
+// Returns the first part, or the one that a buffer without slots admits next.
+std::optional<Slot> find_next_slot(const StateView& state) {
+  if (state.get_core().part_count > 0) return state.get_slot(0);
+  const auto* const record = state.find_record<RequestedPartRecord>(
+      RequestedPartRecord::kForwardedKey);
+  if (record == nullptr) return std::nullopt;
+  return Slot{.part = record->get_part()};
+}
+
+// Whether that part may leave by `output` once the object runs again.
 bool may_select_output(const ObjectDefinition& object, const StateView& state,
                        std::size_t output) {
-  const Slot& slot = state.get_slot(0);
-  if (slot.verdict == Verdict::kRework ||
+  const std::optional<Slot> slot = find_next_slot(state);
+  if ((slot && slot->verdict == Verdict::kRework) ||
       state.count_records<ClosedOutputRecord>() > 0) {
     return true;
   }
@@ -52,11 +61,13 @@ bool may_select_output(const ObjectDefinition& object, const StateView& state,
     const auto* const selected = state.find_record<SelectedOutputRecord>();
     return selected == nullptr || selected->output == output;
   }
-  if (get_current_parameters(object, state).batch_size > 1) return true;
+  if (!slot || (state.get_core().part_count > 0 &&
+                get_current_parameters(object, state).batch_size > 1))
+    return true;
   if (object.routing == Routing::kVariant)
-    return output == object.attribute_outputs[slot.part.variant];
+    return output == object.attribute_outputs[slot->part.variant];
   return object.routing != Routing::kColor ||
-         output == object.attribute_outputs[slot.part.color];
+         output == object.attribute_outputs[slot->part.color];
 }
 
 // Whether the receiver of `output` has yet to grant a credit that is due.
@@ -113,10 +124,16 @@ void add_empty_object_waits(ObjectIndex index, const ObjectDefinition& object,
   const bool has_pause = is_paused(state.get_core());
   if (awaits_exit_slot(object, state)) {
     for (std::size_t output = 0; output < object.outputs.size(); ++output) {
-      if (has_pause && !awaits_credit(object, state, output)) return;
+      if (has_pause && !awaits_credit(object, state, output) &&
+          may_select_output(object, state, output))
+        return;
     }
-    for (const Link& link : object.outputs)
-      waits.push_back({index, link.peer, Reason::kSlot});
+    for (std::size_t output = 0; output < object.outputs.size(); ++output) {
+      waits.push_back({index, object.outputs[output].peer,
+                       may_select_output(object, state, output)
+                           ? Reason::kSlot
+                           : Reason::kUnselectedOutput});
+    }
     return;
   }
   for (const Link& link : object.inputs) {

@@ -253,6 +253,13 @@ struct TransferPauseRecord {
 // input.
 struct RequestedPartRecord {
   static constexpr RecordKind kKind = RecordKind::kRequestedPart;
+  // The key for the part that the buffer's own requests and credits are for.
+  static constexpr std::uint32_t kForwardedKey = kNoIndex;
+
+  Part get_part() const {
+    return {.variant = static_cast<std::uint8_t>(variant),
+            .color = static_cast<std::uint8_t>(color)};
+  }
 
   std::uint32_t variant = 0;
   std::uint32_t color = 0;
