@@ -7,6 +7,7 @@
 #include <set>
 #include <string>
 #include <utility>
+#include <vector>
 
 #include "base/time.h"
 #include "cluster/control.pb.h"
@@ -92,8 +93,8 @@ struct ClusterView {
 
   // Its epoch is 0 until this node has seen an activation.
   pb::Configuration configuration;
-  // In the tree of that epoch; this node itself if it is the root.
-  NodeIndex parent = 0;
+  // As in the TreePosition for that epoch.
+  std::vector<NodeIndex> parents;
   pb::CommitPoint commit_point;
   // The latest committed time for which this node has the switches and the
   // settings. Outside an epoch, `commit_point` may be later.

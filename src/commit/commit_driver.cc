@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <set>
 #include <utility>
 
 #include "base/check.h"
@@ -65,7 +64,7 @@ CommitDriver::CommitDriver(const NodeContext& context, Proposer& proposer,
       commit_time_(proposer.get_commit_time()),
       final_time_(commit_time_),
       close_time_(commit_time_),
-      grants_(count_primaries(proposer.get_state().configuration())) {}
+      grants_(list_primaries(proposer.get_state().configuration()).size()) {}
 
 bool CommitDriver::advance_bulk_steps() {
   // However short the epochs are, each advances the commit point.
@@ -144,9 +143,11 @@ Duration CommitDriver::get_wave_interval(Time target) const {
   const pb::Settings& settings = context_.get_settings();
   Duration interval = kIdleWaveInterval;
   // A new coordinator gets the watermarks only after its first wave.
-  const bool ends_stall = confirmed_wave_number_ == 0 && target > final_time_;
-  if (ends_stall || !broadcast_waiters_.empty() ||
-      target - final_time_ > kSlowBacklog) {
+  const bool ends_stall =
+      commit_time_ == initial_commit_time_ && target > final_time_;
+  const bool is_wave_awaited = !broadcast_waiters_.empty() &&
+                               broadcast_waiters_.back().first > wave_number_;
+  if (ends_stall || is_wave_awaited || target - final_time_ > kSlowBacklog) {
     interval = 0;
   } else if (grants_.get_expected_time() >= target - kWaveDuration) {
     interval =
@@ -165,9 +166,8 @@ Duration CommitDriver::get_wave_interval(Time target) const {
       waves_.empty() ? 0 : (round_start_time_ - waves_.front().start_time) / 3;
   // A request may wait for two broadcasts.
   const Duration min_interval =
-      broadcast_waiters_.empty()
-          ? settings.round_interval()
-          : std::min(settings.round_interval(), kIdleWaveInterval);
+      is_wave_awaited ? std::min(settings.round_interval(), kIdleWaveInterval)
+                      : settings.round_interval();
   return std::max({interval, backoff, min_interval});
 }
 
@@ -176,12 +176,11 @@ void CommitDriver::handle_report(const pb::Report& report) {
   const Time now = context_.get_running_time();
   if (is_stalled()) sources_.record_interruption(now);
   if (report.is_ingest_blocked()) sources_.block_sources(now);
-  const Wave wave = std::move(waves_.front());
+  const Wave wave = waves_.front();
   waves_.pop_front();
   mean_wave_duration_ +=
       (now - wave.start_time - mean_wave_duration_) /
       static_cast<Duration>(std::min(report.wave(), kAveragedWaveCount));
-  for (const auto& done : wave.broadcast_waiters) done();
   report_ = report;
   // Readings must not become late while we refuse them.
   if (report.is_ingest_blocked()) reopen_end_time_ = get_max_reopen_end_time();
@@ -207,10 +206,10 @@ void CommitDriver::handle_report(const pb::Report& report) {
     losses_.record_final_time(*written_time);
     write_final_time(*written_time, list_batch_counts(report));
   } else if (now < confirmation_end_time_) {
-    proposer_.confirm_leadership(
-        [this, number = report.wave()] { confirmed_wave_number_ = number; });
+    proposer_.confirm_leadership([this, number = broadcast_wave_number_] {
+      confirmed_wave_number_ = number;
+    });
   }
-  advance_round();
 }
 
 void CommitDriver::control_flow(const pb::FlowReport& report) {
@@ -221,29 +220,16 @@ void CommitDriver::control_flow(const pb::FlowReport& report) {
   sources_.set_overloaded(flow_.get_directive().has_value());
 }
 
-void CommitDriver::handle_grants(const pb::GrantBatch& batch) {
-  for (const pb::Grant& grant : batch.grants()) record_grant(grant);
-  for (const pb::AdmittedWatermark& watermark : batch.watermarks()) {
+void CommitDriver::record_update(const pb::NodeUpdate& update) {
+  if (update.has_grant()) grants_.record_grant(update.grant());
+  for (const pb::AdmittedWatermark& watermark : update.watermarks()) {
     sources_.record_admitted_watermark(watermark.source(), watermark.time(),
                                        watermark.source_version());
-  }
-  advance_round();
-}
-
-void CommitDriver::record_grant(const pb::Grant& grant) {
-  const Time awaited_time = grants_.get_awaited_time(grant.primary());
-  grants_.record_grant(grant);
-  if (grants_.get_awaited_time(grant.primary()) > awaited_time) {
-    announce_commit(grant.primary(), grant.awaited_time());
   }
 }
 
 pb::RevocationReply CommitDriver::revoke_grant(const pb::Grant& grant) {
-  record_grant(grant);
-  // The primary will have to refuse a reading.
-  if (std::max(commit_time_, grant.time()) < final_time_) {
-    announce_commit(grant.primary(), final_time_);
-  }
+  grants_.record_grant(grant);
   pb::RevocationReply reply;
   reply.set_final_time(final_time_);
   reply.set_commit_time(commit_time_);
@@ -268,34 +254,36 @@ void CommitDriver::write_final_time(
   final_time_ = std::max(final_time_, time);
   advance_time_ = context_.get_running_time();
   failed_wave_count_ = 0;
-  proposer_.write_commit_time(
-      time, batch_counts, [this, time, wave = wave_number_ - waves_.size()] {
-        TWINWARP_CHECK(time > commit_time_);
-        commit_time_ = time;
-        notify_commit_waiters();
-        confirmed_wave_number_ = wave;
-        advance_round();
-      });
+  proposer_.write_commit_time(time, batch_counts,
+                              [this, time, wave = broadcast_wave_number_] {
+                                TWINWARP_CHECK(time > commit_time_);
+                                commit_time_ = time;
+                                announce_commit();
+                                confirmed_wave_number_ = wave;
+                                advance_round();
+                              });
 }
 
-void CommitDriver::announce_commit(NodeIndex node, Time time) {
-  commit_waiters_.emplace(time, node);
-  notify_commit_waiters();
-}
-
-void CommitDriver::notify_commit_waiters() {
+// The root's TreeRelay passes it on to the primaries that await it.
+void CommitDriver::announce_commit() {
   pb::CommitPoint point;
   point.set_epoch(proposer_.get_ballot());
   point.set_time(commit_time_);
-  while (!commit_waiters_.empty() &&
-         commit_waiters_.begin()->first <= commit_time_) {
-    context_.messenger.send_message(commit_waiters_.begin()->second, point);
-    commit_waiters_.erase(commit_waiters_.begin());
-  }
+  context_.messenger.send_message(context_.get_index(), point);
 }
 
 void CommitDriver::notify_after_broadcast(std::function<void()> done) {
-  broadcast_waiters_.push_back(std::move(done));
+  broadcast_waiters_.emplace_back(wave_number_ + 1, std::move(done));
+}
+
+void CommitDriver::record_broadcast(std::uint64_t wave_number) {
+  broadcast_wave_number_ = wave_number;
+  while (!broadcast_waiters_.empty() &&
+         broadcast_waiters_.front().first <= wave_number) {
+    const auto done = std::move(broadcast_waiters_.front().second);
+    broadcast_waiters_.pop_front();
+    done();
+  }
 }
 
 void CommitDriver::confirm_waves(Duration duration) {
@@ -381,7 +369,7 @@ void CommitDriver::start_wave(std::optional<Time> bulk_split_time) {
   wave_start_time_ = context_.get_running_time();
   pb::Directive directive;
   pb::Directive::Wave& wave = *directive.mutable_wave();
-  wave.set_answered_number(wave_number_ - waves_.size());
+  wave.set_answered_number(broadcast_wave_number_);
   wave.set_confirmed_number(confirmed_wave_number_);
   wave.set_number(++wave_number_);
   wave.set_close_time(close_time_);
@@ -410,8 +398,7 @@ void CommitDriver::start_wave(std::optional<Time> bulk_split_time) {
     grants_.void_grants(wave_number_);
     wave.set_voids_grants(true);
   }
-  waves_.push_back(
-      {wave_start_time_, close_time_, std::exchange(broadcast_waiters_, {})});
+  waves_.push_back({wave_start_time_, close_time_});
   announced_time_ = commit_time_;
   directive.set_epoch(proposer_.get_ballot());
   directive.set_commit_time(commit_time_);

@@ -4,7 +4,6 @@
 #include <deque>
 #include <functional>
 #include <optional>
-#include <set>
 #include <string>
 #include <utility>
 #include <vector>
@@ -37,8 +36,12 @@ class CommitDriver {
 
   // Starts a wave if one is due. Cheap; called after anything that may matter.
   void advance_round();
+  // For each result of ReportCollector::add_report.
   void handle_report(const pb::Report& report);
-  void handle_grants(const pb::GrantBatch& batch);
+  // For ReportCollector::get_broadcast_wave.
+  void record_broadcast(std::uint64_t wave_number);
+  // Records the grant and the watermarks of `update`.
+  void record_update(const pb::NodeUpdate& update);
   pb::RevocationReply revoke_grant(const pb::Grant& grant);
 
   // A quorum has accepted this time.
@@ -75,7 +78,6 @@ class CommitDriver {
   struct Wave {
     Time start_time = 0;
     Time close_time = 0;
-    std::vector<std::function<void()>> broadcast_waiters;
   };
 
   // The value of reopen_end_time_ if ingest is blocked now.
@@ -88,12 +90,9 @@ class CommitDriver {
   bool advance_bulk_steps();
   void start_wave(std::optional<Time> bulk_split_time = std::nullopt);
   void send_clock_update();
-  void record_grant(const pb::Grant& grant);
   void use_grants(Time target);
   void control_flow(const pb::FlowReport& report);
-  // Sends `node` the commit point once that has reached `time`.
-  void announce_commit(NodeIndex node, Time time);
-  void notify_commit_waiters();
+  void announce_commit();
   void write_final_time(Time time,
                         const std::vector<std::uint64_t>& batch_counts);
 
@@ -108,10 +107,12 @@ class CommitDriver {
   // The first commit time minus the running time of the activation.
   const Duration pacing_offset_;
 
-  // The unanswered waves.
+  // The waves that some primary has not answered.
   std::deque<Wave> waves_;
   std::uint64_t wave_number_ = 0;
-  // The last wave after whose report a quorum has confirmed the ballot.
+  // The last wave that every node has answered.
+  std::uint64_t broadcast_wave_number_ = 0;
+  // The last such wave after which a quorum has confirmed the ballot.
   std::uint64_t confirmed_wave_number_ = 0;
   Time confirmation_end_time_ = kInfinitePast;
   Time wave_start_time_ = kInfinitePast;
@@ -133,12 +134,13 @@ class CommitDriver {
   Time time_limit_ = kMaxTime;
   std::optional<pb::Report> report_;
   FlowController flow_;
-  std::set<std::pair<Time, NodeIndex>> commit_waiters_;
   LossAnnouncer losses_{sources_};
   GrantTable grants_;
   // The running time at which final_time_ last advanced.
   Time advance_time_ = kInfinitePast;
-  std::vector<std::function<void()>> broadcast_waiters_;
+  // Each with the number of its wave.
+  std::deque<std::pair<std::uint64_t, std::function<void()>>>
+      broadcast_waiters_;
 };
 
 }  // namespace twinwarp

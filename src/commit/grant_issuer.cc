@@ -10,7 +10,7 @@ namespace {
 
 // Each primary that grants needs a connection to the coordinator.
 constexpr int kMaxGrantingMemberCount = 128;
-// Revocations and notices. With more, waves cost the coordinator less.
+// Revocations. With more, waves cost the coordinator less.
 constexpr int kMaxDirectCallsPerSecond = 400;
 constexpr Duration kMaxDirectCallBacklog = 3 * kSecond;
 constexpr Duration kGrantSuspension = 30 * kSecond;
@@ -21,12 +21,12 @@ constexpr Duration kMaxGrantLead = 150 * kMillisecond;
 
 GrantIssuer::GrantIssuer(
     const NodeContext& context, const pb::Configuration& configuration,
-    const ClusterClock& clock, GrantRelay& relay,
+    const ClusterClock& clock, TreeRelay& tree,
     std::function<void(const pb::RevocationReply&)> on_revoked)
     : context_(context),
       configuration_(configuration),
       clock_(clock),
-      relay_(relay),
+      tree_(tree),
       on_revoked_(std::move(on_revoked)) {
   grant_.set_primary(context.get_index());
   grant_.set_time(kMinTime);
@@ -96,13 +96,6 @@ bool GrantIssuer::is_revocation_overdue() const {
                             context_.get_heartbeat_interval();
 }
 
-void GrantIssuer::await_commit(Time time) {
-  if (!is_granting() || time <= grant_.awaited_time()) return;
-  count_direct_call();
-  grant_.set_awaited_time(time);
-  send_grant();
-}
-
 void GrantIssuer::handle_wave(const pb::Directive::Wave& wave) {
   grant_.set_wave(wave.number());
   closed_time_ = wave.close_time();
@@ -119,7 +112,7 @@ void GrantIssuer::handle_wave(const pb::Directive::Wave& wave) {
 
 void GrantIssuer::send_grant() {
   grant_.set_sequence(grant_.sequence() + 1);
-  relay_.add_grant(grant_);
+  tree_.set_grant(grant_);
 }
 
 }  // namespace twinwarp

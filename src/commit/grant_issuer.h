@@ -10,7 +10,7 @@
 #include "clock/cluster_clock.h"
 #include "cluster/control.pb.h"
 #include "cluster/node_context.h"
-#include "commit/grant_relay.h"
+#include "commit/tree_relay.h"
 
 namespace twinwarp {
 
@@ -22,7 +22,7 @@ class GrantIssuer {
   // `on_revoked` must close the reply's final_time before it admits a reading.
   GrantIssuer(const NodeContext& context,
               const pb::Configuration& configuration, const ClusterClock& clock,
-              GrantRelay& relay,
+              TreeRelay& tree,
               std::function<void(const pb::RevocationReply&)> on_revoked);
 
   // The latest time of any grant that the coordinator may hold.
@@ -45,9 +45,6 @@ class GrantIssuer {
   void revoke_grant(Time time);
   bool is_revocation_overdue() const;
 
-  // Asks for a notice once `time` is committed, if grants make waves rare.
-  void await_commit(Time time);
-
   // Requires: the wave's final_time is closed.
   void handle_wave(const pb::Directive::Wave& wave);
 
@@ -65,7 +62,7 @@ class GrantIssuer {
   const NodeContext& context_;
   const pb::Configuration& configuration_;
   const ClusterClock& clock_;
-  GrantRelay& relay_;
+  TreeRelay& tree_;
   const std::function<void(const pb::RevocationReply&)> on_revoked_;
   // The last one that was sent. Its time is at most granted_time_.
   pb::Grant grant_;

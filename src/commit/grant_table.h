@@ -38,11 +38,6 @@ class GrantTable {
     return get_minimum(&pb::Grant::expected_time);
   }
 
-  Time get_awaited_time(NodeIndex primary) const {
-    const auto entry = grants_.find(primary);
-    return entry == grants_.end() ? 0 : entry->second.awaited_time();
-  }
-
   // Indexed by node. Requires: get_granted_time() is not kMinTime.
   std::vector<std::uint64_t> list_batch_counts() const {
     std::vector<std::uint64_t> counts(grants_.rbegin()->first + 1);

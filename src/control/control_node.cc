@@ -7,6 +7,7 @@
 
 #include "control/loss_declaration.h"
 #include "control/slow_link_check.h"
+#include "placement/placement.h"
 
 namespace twinwarp {
 
@@ -78,12 +79,6 @@ ControlNode::ControlNode(const NodeContext& context, const ClusterView& view,
              Callback<pb::LostNode> reply) {
         handle_declaration(request, std::move(reply));
       });
-  context.messenger.register_receiver<pb::RootGrants>(
-      [this](Peer, pb::RootGrants& root) {
-        if (CommitDriver* driver = find_driver(root.batch().epoch())) {
-          driver->handle_grants(root.batch());
-        }
-      });
   context.messenger
       .register_service<pb::RevocationRequest, pb::RevocationReply>(
           [this](Peer, pb::RevocationRequest& request,
@@ -95,10 +90,6 @@ ControlNode::ControlNode(const NodeContext& context, const ClusterView& view,
             }
             reply(driver->revoke_grant(request.grant()));
           });
-  context.messenger.register_receiver<pb::RootReport>(
-      [this](Peer, pb::RootReport& root) {
-        if (coordinator_) coordinator_->handle_report(root.report());
-      });
 }
 
 CommitDriver* ControlNode::find_driver(std::uint64_t epoch) {
@@ -120,13 +111,19 @@ void ControlNode::tick() {
   }
 }
 
-void ControlNode::record_watermarks(const pb::Watermarks& watermarks) {
+void ControlNode::handle_updates(pb::UpdateBatch& batch) {
   const Time now = context_.get_running_time();
-  for (const pb::Watermarks::Entry& entry : watermarks.entries()) {
-    state_.sources.record_report(entry.source(), unpack_source_report(entry),
-                                 now);
+  for (const pb::NodeUpdate& update : batch.updates()) {
+    for (const auto& entry : update.source_reports().entries()) {
+      SourceReport report = unpack_source_report(entry);
+      // A source that retries at an evicted node does not wait for the
+      // cluster, and would otherwise hold the commit point without limit.
+      if (!is_participant(state_.view.configuration, update.node()))
+        report.wait_duration = 0;
+      state_.sources.record_report(entry.source(), report, now);
+    }
   }
-  if (coordinator_) coordinator_->handle_watermarks(watermarks);
+  if (coordinator_) coordinator_->handle_updates(batch);
 }
 
 template <typename Request, typename Reply, typename Serve>

@@ -21,7 +21,8 @@ class ControlNode {
   void advance_failover() {
     if (coordinator_ && coordinator_->has_urgent_step()) tick();
   }
-  void record_watermarks(const pb::Watermarks& watermarks);
+  // For the result of TreeRelay::flush_updates.
+  void handle_updates(pb::UpdateBatch& batch);
 
  private:
   CommitDriver* find_driver(std::uint64_t epoch);

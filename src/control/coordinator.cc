@@ -312,8 +312,34 @@ void Coordinator::write_declaration(const pb::DeclareLostRequest& request,
       std::move(done));
 }
 
+void Coordinator::handle_updates(pb::UpdateBatch& batch) {
+  for (pb::NodeUpdate& update : *batch.mutable_updates()) {
+    holds_.record_reports(update.source_reports());
+    if (reports_ && update.epoch() == configuration_.epoch() && !has_ended())
+      handle_update(update);
+  }
+  if (!driver_ || has_ended()) return;
+  driver_->record_broadcast(reports_->get_broadcast_wave());
+  driver_->advance_round();
+}
+
+void Coordinator::handle_update(pb::NodeUpdate& update) {
+  if (driver_) driver_->record_update(update);
+  for (pb::Report& report : *update.mutable_reports()) {
+    // The activation has not waited for this node, which is no primary.
+    if (report.wave() == 0 && !report.problems().empty() &&
+        reports_->is_recovery_reported() &&
+        machine_.get_phase() != Phase::kBlocked) {
+      return machine_.end_epoch();
+    }
+    const auto merged = reports_->add_report(update.node(), std::move(report));
+    if (!merged) continue;
+    if (driver_) driver_->record_broadcast(reports_->get_broadcast_wave());
+    handle_report(*merged);
+  }
+}
+
 void Coordinator::handle_report(const pb::Report& report) {
-  if (report.epoch() != configuration_.epoch() || has_ended()) return;
   pb::Delay delay = report.max_delay();
   // A longer one is a failure, which would keep the timeout above its length.
   if (delay.duration() <= 3 * context_.get_settings().failure_timeout()) {
@@ -343,11 +369,6 @@ void Coordinator::handle_report(const pb::Report& report) {
   }
   // Replicas are read through any route, so no coordinator could do better.
   block_epoch(std::move(cause), false);
-}
-
-void Coordinator::handle_watermarks(const pb::Watermarks& watermarks) {
-  holds_.record_reports(watermarks);
-  if (driver_ && !has_ended()) driver_->advance_round();
 }
 
 void Coordinator::check_health() {
@@ -410,6 +431,7 @@ void Coordinator::start_recovery() {
   set_epoch_ends(previous, proposer_.get_value(), state_.complete_epoch,
                  configuration_);
 
+  reports_.emplace(configuration_);
   pb::Directive directive;
   directive.set_epoch(configuration_.epoch());
   directive.set_commit_time(proposer_.get_commit_time());

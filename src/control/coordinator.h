@@ -9,6 +9,7 @@
 
 #include "cluster/node_context.h"
 #include "commit/commit_driver.h"
+#include "commit/report_collector.h"
 #include "consensus/proposer.h"
 #include "control/coordinator_state.h"
 #include "control/fence_table.h"
@@ -77,8 +78,7 @@ class Coordinator {
   void drain_node(const pb::DrainRequest& request, Callback<pb::Empty> reply);
 
   // These may be called at any time.
-  void handle_report(const pb::Report& report);
-  void handle_watermarks(const pb::Watermarks& watermarks);
+  void handle_updates(pb::UpdateBatch& batch);
   // Null unless `epoch` is activated and has not ended.
   CommitDriver* find_driver(std::uint64_t epoch) {
     return driver_ && epoch == configuration_.epoch() && !has_ended()
@@ -108,6 +108,9 @@ class Coordinator {
   void finish_election();
   void check_health();
   void start_recovery();
+  void handle_update(pb::NodeUpdate& update);
+  // For each result of ReportCollector::add_report.
+  void handle_report(const pb::Report& report);
   // `should_resign`: another control node may not have this problem.
   void block_epoch(BlockingCause cause, bool should_resign);
   void activate_epoch();
@@ -147,6 +150,8 @@ class Coordinator {
   HoldManager holds_{context_, proposer_, clock_, state_.sources};
   FenceTable fences_{context_.clock, [this] { return proposer_.get_ballot(); }};
   InputSequencer sequencer_{context_, proposer_, clock_};
+  // From the start of the recovery on.
+  std::optional<ReportCollector> reports_;
   std::optional<CommitDriver> driver_;
   std::optional<RevisionSwitcher> switcher_;
   std::optional<PlannedMove> move_;

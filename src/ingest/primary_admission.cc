@@ -20,7 +20,7 @@ PrimaryAdmission::PrimaryAdmission(
     const NodeContext& context, const ClusterView& view,
     const ClusterClock& clock, const ReplicaStore& replicas,
     SegmentLoader& loader, LogWriter& writer, GateSources& gate_sources,
-    WriteOrder& write_order, MemoryAccount& memory, GrantRelay& grant_relay,
+    WriteOrder& write_order, MemoryAccount& memory, TreeRelay& tree,
     GrantIssuer& grants, std::function<void(const ReadingSet&)> on_admitted)
     : context_(context),
       view_(view),
@@ -30,7 +30,7 @@ PrimaryAdmission::PrimaryAdmission(
       writer_(writer),
       gate_sources_(gate_sources),
       write_order_(write_order),
-      grant_relay_(grant_relay),
+      tree_(tree),
       grants_(grants),
       on_admitted_(std::move(on_admitted)),
       resend_planner_(context.model),
@@ -140,12 +140,6 @@ void PrimaryAdmission::decide_request(Request pending) {
     }
   }
   decide_readings(id, positions);
-  // The reply to a revocation implies such a notice.
-  if (const auto entry = requests_.find(id);
-      entry != requests_.end() &&
-      entry->second.latest_refused_time > commit_time_) {
-    grants_.await_commit(entry->second.latest_refused_time);
-  }
   writer_.await_durable(
       lifetime_.guard_callback([this, reading_count](const absl::Status&) {
         queue_.release_readings(reading_count);
@@ -225,12 +219,14 @@ void PrimaryAdmission::decide_readings(
   gate_sources_.flush_changes();
   store_readings(admitted);
   grants_.revoke_grant(deferred_time);
+  if (request.latest_refused_time > commit_time_)
+    tree_.await_commit(request.latest_refused_time);
   // Reports and grants wait for the readings before their time, so those need
   // not be durable.
   if (request.watermark && request.is_whole_batch &&
       !request.has_waiting_readings()) {
-    grant_relay_.add_watermark(request.source, *request.watermark,
-                               request.source_version);
+    tree_.add_watermark(request.source, *request.watermark,
+                        request.source_version);
   }
 
   request.awaited_count += lookups.size();

@@ -12,7 +12,7 @@
 #include "clock/cluster_clock.h"
 #include "cluster/control.pb.h"
 #include "commit/grant_issuer.h"
-#include "commit/grant_relay.h"
+#include "commit/tree_relay.h"
 #include "flow/admission_pacer.h"
 #include "flow/admission_queue.h"
 #include "ingest/batch.h"
@@ -35,8 +35,7 @@ class PrimaryAdmission {
                    const ClusterClock& clock, const ReplicaStore& replicas,
                    SegmentLoader& loader, LogWriter& writer,
                    GateSources& gate_sources, WriteOrder& write_order,
-                   MemoryAccount& memory, GrantRelay& grant_relay,
-                   GrantIssuer& grants,
+                   MemoryAccount& memory, TreeRelay& tree, GrantIssuer& grants,
                    std::function<void(const ReadingSet&)> on_admitted);
 
   void admit_readings(const pb::AdmitRequest& message,
@@ -174,7 +173,7 @@ class PrimaryAdmission {
   LogWriter& writer_;
   GateSources& gate_sources_;
   WriteOrder& write_order_;
-  GrantRelay& grant_relay_;
+  TreeRelay& tree_;
   GrantIssuer& grants_;
   const std::function<void(const ReadingSet&)> on_admitted_;
   ResendPlanner resend_planner_;

@@ -78,7 +78,8 @@ bool ReadingRouter::is_urgent_request(const std::string& source,
 }
 
 void ReadingRouter::report_refusal(const std::string& source) {
-  relay_.publish_report(source, {.wait_duration = kClientRetryDuration});
+  source_reports_.publish_report(source,
+                                 {.wait_duration = kClientRetryDuration});
 }
 
 void ReadingRouter::start_submission(
@@ -327,16 +328,15 @@ void ReadingRouter::finish_submission(
       .source_version = submission->source_version.value_or(0),
       .arrival_time = submission->arrival.time};
   if (!batch.source.empty() && (report.watermark || report.clock_time)) {
-    relay_.publish_report(batch.source, report);
+    source_reports_.publish_report(batch.source, report);
   } else if (!batch.source.empty()) {
-    relay_.publish_report(batch.source,
-                          {.reading_time = report.reading_time,
-                           .source_version = report.source_version});
+    source_reports_.publish_report(batch.source,
+                                   {.reading_time = report.reading_time,
+                                    .source_version = report.source_version});
   }
   if (has_watermark(batch) && !submission->is_watermark_forwarded) {
-    grant_relay_.add_watermark(batch.source,
-                               report.watermark.value_or(kMinTime),
-                               report.source_version);
+    tree_.add_watermark(batch.source, report.watermark.value_or(kMinTime),
+                        report.source_version);
   }
   submission->result.commit_point = view_.commit_point.time();
   call_once(submission->done, std::move(submission->result));
@@ -359,7 +359,7 @@ void ReadingRouter::report_waiting(const Submission& submission,
     report.source_version = *submission.source_version;
     report.arrival_time = submission.arrival.time;
   }
-  relay_.publish_report(submission.batch.source, report);
+  source_reports_.publish_report(submission.batch.source, report);
 }
 
 std::optional<Time> ReadingRouter::find_decided_time(

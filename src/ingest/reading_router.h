@@ -11,11 +11,11 @@
 #include "absl/functional/function_ref.h"
 #include "base/retry_policy.h"
 #include "cluster/route_finder.h"
-#include "commit/grant_relay.h"
+#include "commit/tree_relay.h"
 #include "ingest/batch.h"
 #include "ingest/ingest.pb.h"
 #include "sources/hold_registrar.h"
-#include "sources/watermark_relay.h"
+#include "sources/source_report_buffer.h"
 
 namespace twinwarp {
 
@@ -24,13 +24,13 @@ namespace twinwarp {
 class ReadingRouter {
  public:
   ReadingRouter(const NodeContext& context, ClusterView& view,
-                HoldRegistrar& registrar, WatermarkRelay& relay,
-                GrantRelay& grant_relay)
+                HoldRegistrar& registrar, SourceReportBuffer& source_reports,
+                TreeRelay& tree)
       : context_(context),
         view_(view),
         registrar_(registrar),
-        relay_(relay),
-        grant_relay_(grant_relay) {}
+        source_reports_(source_reports),
+        tree_(tree) {}
 
   void submit_readings(IngestBatch batch, RetrySchedule retries,
                        Callback<IngestResult> done);
@@ -104,8 +104,8 @@ class ReadingRouter {
   const NodeContext& context_;
   ClusterView& view_;
   HoldRegistrar& registrar_;
-  WatermarkRelay& relay_;
-  GrantRelay& grant_relay_;
+  SourceReportBuffer& source_reports_;
+  TreeRelay& tree_;
   // The submissions of sources, with the running time of their next report.
   std::deque<std::pair<Time, std::weak_ptr<Submission>>> wait_reports_;
   std::uint64_t last_part_id_ = 0;

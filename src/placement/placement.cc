@@ -12,8 +12,6 @@
 namespace twinwarp {
 namespace {
 
-constexpr std::size_t kTreeFanOut = 10;
-
 // Waves take much of a control node's core in a large cluster, and so does a
 // share of a large plant. With few LPs for each node, an even split is worth
 // more. See journal/large-plant-lag.md.
@@ -141,45 +139,6 @@ void place_in_zones(const pb::Configuration& previous,
   }
 }
 
-// In breadth-first order.
-std::vector<NodeIndex> list_tree_nodes(const pb::Configuration& configuration) {
-  const VoterSet voters(configuration);
-  std::vector<const pb::Member*> members(
-      configuration.members().pointer_begin(),
-      configuration.members().pointer_end());
-  std::stable_partition(members.begin(), members.end(),
-                        [&](const pb::Member* member) {
-                          return voters.contains_node(member->index());
-                        });
-  const int voter_count = static_cast<int>(voters.size());
-  const int last_index = configuration.members_size() - 1;
-  std::vector<NodeIndex> order = {configuration.coordinator()};
-  // The last leaf fills each gap. Closing it by a shift would give most nodes
-  // new neighbors, to which they would have to connect during the recovery.
-  for (int high = last_index, low = voter_count; low <= high; --high) {
-    int index = high;
-    while (members[index]->state() != pb::Member::ACTIVE && low < high) {
-      index = low++;
-    }
-    if (members[index]->state() == pb::Member::ACTIVE) {
-      order.push_back(members[index]->index());
-    }
-  }
-  // Control nodes, which have other work, and nodes that may be slow or about
-  // to leave come last, as leaves.
-  for (const auto state :
-       {pb::Member::ACTIVE, pb::Member::RELIEVED, pb::Member::DRAINED}) {
-    for (int index = last_index; index >= 0; --index) {
-      const pb::Member& member = *members[index];
-      if (member.state() == state && member.index() != order.front() &&
-          (index < voter_count || state != pb::Member::ACTIVE)) {
-        order.push_back(member.index());
-      }
-    }
-  }
-  return order;
-}
-
 }  // namespace
 
 const pb::Member* find_member(const pb::Configuration& configuration,
@@ -223,12 +182,12 @@ std::vector<LpIndex> list_primary_lps(const pb::Configuration& configuration,
   return lps;
 }
 
-std::size_t count_primaries(const pb::Configuration& configuration) {
+std::set<NodeIndex> list_primaries(const pb::Configuration& configuration) {
   std::set<NodeIndex> primaries;
   for (const pb::LpPlacement& placement : configuration.lps()) {
     primaries.insert(placement.replicas(0));
   }
-  return primaries.size();
+  return primaries;
 }
 
 std::vector<LpIndex> list_replica_lps(const pb::Configuration& configuration,
@@ -286,28 +245,6 @@ std::vector<NodeIndex> list_ring_neighbors(
     const auto offset = static_cast<std::ptrdiff_t>(count);
     nodes.erase(nodes.begin() + offset, nodes.end() - offset);
   }
-  return nodes;
-}
-
-TreePosition find_tree_position(const pb::Configuration& configuration,
-                                NodeIndex node) {
-  const std::vector<NodeIndex> order = list_tree_nodes(configuration);
-  const std::size_t rank =
-      std::find(order.begin(), order.end(), node) - order.begin();
-  TWINWARP_CHECK(rank < order.size());
-  TreePosition position{.parent =
-                            order[rank == 0 ? 0 : (rank - 1) / kTreeFanOut]};
-  for (std::size_t child = rank * kTreeFanOut + 1;
-       child <= (rank + 1) * kTreeFanOut && child < order.size(); ++child) {
-    position.children.push_back(order[child]);
-  }
-  return position;
-}
-
-std::vector<NodeIndex> list_inner_tree_nodes(
-    const pb::Configuration& configuration) {
-  std::vector<NodeIndex> nodes = list_tree_nodes(configuration);
-  nodes.resize((nodes.size() + kTreeFanOut - 2) / kTreeFanOut);
   return nodes;
 }
 

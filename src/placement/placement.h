@@ -35,7 +35,7 @@ bool is_replica(const pb::Configuration& configuration, LpIndex lp,
                 NodeIndex node);
 std::vector<LpIndex> list_primary_lps(const pb::Configuration& configuration,
                                       NodeIndex node);
-std::size_t count_primaries(const pb::Configuration& configuration);
+std::set<NodeIndex> list_primaries(const pb::Configuration& configuration);
 std::vector<LpIndex> list_replica_lps(const pb::Configuration& configuration,
                                       NodeIndex node);
 
@@ -54,20 +54,5 @@ void place_lps(const pb::Configuration& previous,
 // replicas. With zones, returns the nodes that share an LP with it.
 std::vector<NodeIndex> list_ring_neighbors(
     const pb::Configuration& configuration, NodeIndex node, std::size_t count);
-
-// A node's neighbors in the tree that carries directives and reports.
-struct TreePosition {
-  // The root, which is the coordinator, is its own parent.
-  NodeIndex parent = 0;
-  std::vector<NodeIndex> children;
-};
-
-// Requires: `node` is a participant.
-TreePosition find_tree_position(const pb::Configuration& configuration,
-                                NodeIndex node);
-
-// Returns the nodes that have children.
-std::vector<NodeIndex> list_inner_tree_nodes(
-    const pb::Configuration& configuration);
 
 }  // namespace twinwarp

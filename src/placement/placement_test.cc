@@ -3,8 +3,6 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include <deque>
-
 namespace twinwarp {
 namespace {
 
@@ -105,33 +103,6 @@ TEST(PlacementTest, AddedNodeTakesItsShareAndNothingElseMoves) {
 TEST(PlacementTest, RingNeighborsWrapAroundAndSkipEvictedNodes) {
   EXPECT_THAT(list_ring_neighbors(create_configuration(80, {}, {2}), 1, 2),
               testing::ElementsAre(3, 4, 79, 0));
-}
-
-TEST(PlacementTest, TreeReachesEachParticipantOnce) {
-  pb::Configuration configuration = create_configuration(250, {}, {17});
-  configuration.set_coordinator(3);
-  std::set<NodeIndex> reached;
-  for (std::deque<NodeIndex> queue = {3}; !queue.empty(); queue.pop_front()) {
-    ASSERT_TRUE(reached.insert(queue.front()).second);
-    for (const NodeIndex child :
-         find_tree_position(configuration, queue.front()).children) {
-      EXPECT_EQ(find_tree_position(configuration, child).parent, queue.front());
-      queue.push_back(child);
-    }
-  }
-  EXPECT_THAT(reached, SizeIs(249));
-  EXPECT_FALSE(reached.contains(17));
-}
-
-TEST(PlacementTest, AnEvictionChangesOnlyTheTreeAroundTheNode) {
-  const pb::Configuration healthy = create_configuration(250);
-  const pb::Configuration degraded = create_configuration(250, {}, {100, 248});
-  for (NodeIndex node = 7; node < 250; ++node) {
-    if (!is_participant(degraded, node)) continue;
-    const NodeIndex parent = find_tree_position(healthy, node).parent;
-    EXPECT_EQ(find_tree_position(degraded, node).parent,
-              parent == 248 ? 5 : parent);
-  }
 }
 
 }  // namespace

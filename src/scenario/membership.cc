@@ -4,6 +4,7 @@
 
 #include "cluster/voter_set.h"
 #include "placement/placement.h"
+#include "placement/tree.h"
 
 namespace twinwarp {
 namespace {

@@ -194,12 +194,13 @@ void HoldRegistrar::send_request() {
   }
   const auto call_parent = [this](const auto& message) {
     context_.messenger.call_peer<pb::HoldReply>(
-        view_.parent, Lane::kLive, message, 2 * context_.get_call_timeout(),
+        view_.parents.empty() ? context_.get_index() : view_.parents.front(),
+        Lane::kLive, message, 2 * context_.get_call_timeout(),
         [this, id = request_id_](const absl::StatusOr<pb::HoldReply>& reply) {
           if (id == request_id_) finish_request(reply);
         });
   };
-  if (view_.parent == context_.get_index()) return call_parent(request.holds());
+  if (view_.parents.empty()) return call_parent(request.holds());
   call_parent(request);
 }
 

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "commit/report_collector.h"
 #include "replication/disk_health.h"
 
 namespace twinwarp {
@@ -16,26 +17,25 @@ EpochSession::EpochSession(const NodeContext& context, NodeState& state,
       statistics_(statistics),
       machine_(recover_.commit_time(), context.clock.get_monotonic_time()),
       monitor_(context, get_configuration()),
-      tree_(context, get_configuration()),
       recovery_client_(context, recover_, monitor_) {
+  state_.tree.start_epoch(get_configuration());
   watch_partners();
-  tree_.forward_directive(compressed);
+  state_.tree.forward_message(compressed);
   start_recovery();
 }
 
 Duration EpochSession::get_max_delay(const pb::Directive::Wave& wave) const {
+  // The first wave has waited only for the primaries.
+  if (wave.answered_number() == 0 && recoveries_.empty()) return kMaxTime;
   return machine_.get_max_delay(wave, context_.clock.get_monotonic_time());
 }
 
 void EpochSession::handle_directive(const pb::Directive& directive) {
-  tree_.forward_directive(directive);
+  state_.tree.forward_message(directive);
   const pb::Directive::Wave& wave = directive.wave();
   const Time arrival_time = context_.clock.get_monotonic_time();
   const auto actions = machine_.receive_wave(directive, arrival_time);
-  if (actions.confirms_report) {
-    monitor_.record_reply(get_parent());
-    state_.view.round_time = arrival_time;
-  }
+  if (actions.confirms_report) state_.view.round_time = arrival_time;
   if (actions.starts_commit_attempt) {
     context_.backoff.record_attempt(recover_.commit_time());
   }
@@ -55,18 +55,13 @@ void EpochSession::handle_directive(const pb::Directive& directive) {
   context_.backoff.record_commit(directive.commit_time());
   if (actions.activates_epoch) {
     view.configuration = get_configuration();
-    view.parent = get_parent();
+    view.parents = state_.tree.get_position().parents;
     context_.versions.record_settings(view.configuration.settings());
   }
   view.record_commit(get_number(), directive.commit_time());
   // The maintainer counts the missing segments by the epoch's retention, so
   // this follows record_settings.
   runtime_->handle_wave(directive);
-}
-
-void EpochSession::handle_report(NodeIndex child, const pb::Report& report) {
-  monitor_.record_reply(child);
-  tree_.add_report(child, report);
 }
 
 void EpochSession::tick() {
@@ -90,7 +85,7 @@ bool EpochSession::run_slice() {
   // A wave is reported after a slice, which usually finishes its work.
   while (const auto wave = machine_.take_unreported_wave()) {
     runtime_->report_wave(*wave, [this](pb::Report report) {
-      tree_.add_own_report(std::move(report));
+      state_.tree.add_report(std::move(report));
     });
   }
   runtime_->update_grant(!has_work);
@@ -98,10 +93,9 @@ bool EpochSession::run_slice() {
 }
 
 void EpochSession::watch_partners() {
-  monitor_.watch_neighbor(get_parent());
-  for (const NodeIndex child : tree_.get_position().children) {
-    monitor_.watch_neighbor(child);
-  }
+  const TreePosition& position = state_.tree.get_position();
+  for (const NodeIndex node : position.parents) monitor_.watch_neighbor(node);
+  for (const NodeIndex node : position.children) monitor_.watch_neighbor(node);
   for (const LpIndex lp :
        list_primary_lps(get_configuration(), context_.get_index())) {
     for (const NodeIndex node : get_replicas(get_configuration(), lp)) {
@@ -160,7 +154,7 @@ void EpochSession::finish_lp_recovery(const absl::Status& status) {
     runtime_.emplace(context_, state_, get_configuration(), monitor_,
                      std::move(snapshot), statistics_);
   }
-  tree_.add_own_report(std::move(recovery_report_));
+  state_.tree.add_report(std::move(recovery_report_));
 }
 
 }  // namespace twinwarp

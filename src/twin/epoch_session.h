@@ -4,7 +4,6 @@
 #include <list>
 #include <optional>
 
-#include "commit/tree_reducer.h"
 #include "membership/bulk_lane_monitor.h"
 #include "membership/peer_monitor.h"
 #include "replication/lp_recovery.h"
@@ -16,7 +15,7 @@
 namespace twinwarp {
 
 // This node's part in one epoch: recovers its LPs, hands them to a
-// PrimaryRuntime, relays the waves and their reports, and watches its peers.
+// PrimaryRuntime, relays and reports the waves, and watches its peers.
 // It must be destroyed before a later epoch changes a replica.
 class EpochSession {
  public:
@@ -31,14 +30,9 @@ class EpochSession {
   std::uint64_t get_previous_number() const {
     return recover_.recover().previous().epoch();
   }
-  NodeIndex get_parent() const { return tree_.get_position().parent; }
-  const std::vector<NodeIndex>& get_children() const {
-    return tree_.get_position().children;
-  }
   bool is_active() const { return runtime_ && runtime_->is_active(); }
   bool is_connected() const { return monitor_.is_connected(); }
 
-  // False after a lost wave; only a new epoch repairs that.
   bool is_next_wave(const pb::Directive::Wave& wave) const {
     return machine_.is_next_wave(wave);
   }
@@ -46,7 +40,8 @@ class EpochSession {
   Duration get_max_delay(const pb::Directive::Wave& wave) const;
   // For the next wave. The first one activates the epoch.
   void handle_directive(const pb::Directive& directive);
-  void handle_report(NodeIndex child, const pb::Report& report);
+  // `neighbor` in a tree has sent a message of this epoch.
+  void record_message(NodeIndex neighbor) { monitor_.record_reply(neighbor); }
   void handle_eviction() { monitor_.replace_connections(); }
   void handle_link_failure(NodeIndex peer) { monitor_.suspect_peer(peer); }
 
@@ -81,7 +76,6 @@ class EpochSession {
   ParticipantMachine machine_;
   PeerMonitor monitor_;
   BulkLaneMonitor bulk_lanes_{context_, get_configuration(), monitor_};
-  TreeReducer tree_;
 
   RecoveryClient recovery_client_;
   // One for each LP of which this node is the primary.

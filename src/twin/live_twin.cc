@@ -19,18 +19,15 @@ LiveTwin::LiveTwin(const NodeContext& context)
       coordinator_(context),
       operator_client_(context),
       registrar_(context, state_.view, state_.clock),
-      relay_(context, state_.view, state_.clock,
-             [this](const pb::Watermarks& watermarks) {
-               if (control_node_) control_node_->record_watermarks(watermarks);
-             }),
-      router_(context, state_.view, registrar_, relay_, state_.grant_relay),
+      source_reports_(context, state_.clock),
+      router_(context, state_.view, registrar_, source_reports_, state_.tree),
       participant_(context, state_, [this] {
         const NodeIndex coordinator = state_.view.configuration.coordinator();
         coordinator_.set_coordinator(coordinator);
         operator_client_.set_coordinator(coordinator);
         commit_reader_.start_epoch();
         registrar_.start_epoch();
-        relay_.start_epoch();
+        source_reports_.start_epoch();
         router_.start_epoch();
       }) {
   // The tails on this disk may have yet to pass the switch from this revision.
@@ -67,8 +64,8 @@ void LiveTwin::flush_buffers() {
   if (control_node_) control_node_->advance_failover();
   commit_reader_.advance_reads();
   state_.replicas.flush_log();
-  state_.grant_relay.flush_batch();
-  relay_.flush_watermarks();
+  pb::UpdateBatch batch = state_.tree.flush_updates(source_reports_);
+  if (!batch.updates().empty()) control_node_.value().handle_updates(batch);
 }
 
 absl::StatusOr<Time> LiveTwin::get_cluster_time() const {
@@ -97,7 +94,7 @@ void LiveTwin::submit_readings(IngestBatch batch, Callback<IngestResult> done) {
 
 void LiveTwin::close_source(std::string source, StatusCallback done,
                             RequestCheck check_awaited) {
-  relay_.forget_source(source);
+  source_reports_.forget_source(source);
   pb::CloseSourceRequest request;
   request.set_source(std::move(source));
   send_command(request, std::move(done), std::move(check_awaited));

@@ -139,7 +139,7 @@ class LiveTwin : public TwinService {
   std::set<NodeIndex> pending_drain_nodes_;
   CommitReader commit_reader_{context_, state_.view, coordinator_};
   HoldRegistrar registrar_;
-  WatermarkRelay relay_;
+  SourceReportBuffer source_reports_;
   ReadingRouter router_;
   Participant participant_;
   SeriesRegistry series_registry_{context_};

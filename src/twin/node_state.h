@@ -2,7 +2,7 @@
 
 #include "clock/cluster_clock.h"
 #include "cluster/cluster_view.h"
-#include "commit/grant_relay.h"
+#include "commit/tree_relay.h"
 #include "flow/memory_account.h"
 #include "history/scrubber.h"
 #include "history/segment_store.h"
@@ -29,7 +29,7 @@ struct NodeState {
         loader(context, view, segments),
         queries(context, view, memory, segments, replicas, loader),
         gate_sources(context, view),
-        grant_relay(context, view) {}
+        tree(context) {}
 
   ClusterView view;
   ClusterClock clock;
@@ -41,7 +41,7 @@ struct NodeState {
   QueryService queries;
   GateSources gate_sources;
   WriteOrder write_order;
-  GrantRelay grant_relay;
+  TreeRelay tree;
   CatchUpWindow window;
   StallMeter stalls;
   // See TwinService::set_missing_record_count.

@@ -68,26 +68,32 @@ NodeStatistics Participant::get_statistics() const {
 void Participant::register_handlers() {
   Messenger& messenger = context_.messenger;
   messenger.register_receiver<pb::Directive>(
-      [this](Peer, pb::Directive& directive) { receive_directive(directive); });
-  messenger.register_receiver<pb::ClockUpdate>(
-      [this](Peer, pb::ClockUpdate& update) {
-        const EpochSession* epoch = find_epoch(update.epoch());
-        if (epoch == nullptr) return;
-        state_.clock.record_update(update.now());
-        for (const NodeIndex child : epoch->get_children())
-          context_.messenger.send_message(child, update);
+      [this](Peer peer, pb::Directive& directive) {
+        if (EpochSession* epoch = find_epoch(directive.epoch()))
+          epoch->record_message(peer.index);
+        receive_directive(directive);
       });
-  messenger.register_receiver<pb::Report>(
-      [this](Peer peer, pb::Report& report) {
-        if (EpochSession* epoch = find_epoch(report.epoch())) {
-          epoch->handle_report(peer.index, report);
-        }
+  messenger.register_receiver<pb::ClockUpdate>(
+      [this](Peer peer, pb::ClockUpdate& update) {
+        if (find_epoch(update.epoch()) == nullptr) return;
+        state_.clock.record_update(update.now());
+        const auto& parents = state_.tree.get_position().parents;
+        if (parents.empty() || parents.front() == peer.index)
+          state_.tree.forward_message(update);
+      });
+  messenger.register_receiver<pb::UpdateBatch>(
+      [this](Peer peer, pb::UpdateBatch& batch) {
+        if (EpochSession* epoch = find_epoch(batch.epoch()))
+          epoch->record_message(peer.index);
+        state_.tree.receive_updates(peer.index, batch);
       });
   messenger.register_receiver<pb::CommitPoint>(
       [this](Peer, pb::CommitPoint& point) {
-        if (EpochSession* epoch = find_epoch(point.epoch())) {
+        EpochSession* const epoch = find_epoch(point.epoch());
+        if (epoch == nullptr) return;
+        state_.tree.announce_commit(point);
+        if (epoch->is_active())
           epoch->get_runtime().record_commit(point.time());
-        }
       });
   messenger.register_receiver<pb::EventBatch>(
       [this](Peer peer, pb::EventBatch& batch) {
@@ -178,7 +184,7 @@ void Participant::handle_directive(pb::Directive& directive) {
   const Time cluster_time = directive.now();
   std::optional<Duration> max_age;
   if (directive.has_compressed_recover()) {
-    if (!start_epoch(directive)) return;
+    if (find_epoch(directive.epoch()) || !start_epoch(directive)) return;
   } else if (EpochSession* epoch = find_epoch(directive.epoch())) {
     if (!epoch->is_next_wave(directive.wave())) return;
     if (const Duration delay = epoch->get_max_delay(directive.wave());
@@ -202,7 +208,7 @@ void Participant::handle_directive(pb::Directive& directive) {
     return;
   }
   state_.view.directive_time = context_.get_running_time();
-  if (epoch_->get_parent() != context_.get_index()) {
+  if (!state_.tree.get_position().parents.empty()) {
     state_.clock.set_time(cluster_time, max_age);
     context_.backoff.get_delays().adopt_delays(directive,
                                                state_.view.directive_time);

@@ -20,7 +20,7 @@ bool ParticipantMachine::finish_recovery_step(bool has_succeeded) {
 ParticipantMachine::WaveActions ParticipantMachine::receive_wave(
     const pb::Directive& directive, Time now) {
   const pb::Directive::Wave& wave = directive.wave();
-  // The activation needs a successful recovery on every participant.
+  // The activation needs a successful recovery on every primary.
   TWINWARP_CHECK(phase_ == Phase::kRecovered || phase_ == Phase::kActive);
   TWINWARP_CHECK(is_next_wave(wave));
   TWINWARP_CHECK(wave.answered_number() <= reported_number_);

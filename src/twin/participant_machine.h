@@ -25,7 +25,7 @@ class ParticipantMachine {
   };
   struct WaveActions {
     bool activates_epoch = false;
-    // The wave shows that the parent has received another report.
+    // The wave shows that the coordinator has received another report.
     bool confirms_report = false;
     // It is the first to close a time after the recovered commit time.
     bool starts_commit_attempt = false;
@@ -41,9 +41,11 @@ class ParticipantMachine {
   // Returns whether the recovery has ended and must be reported.
   bool finish_recovery_step(bool has_succeeded);
 
-  // False after a lost wave; only a new epoch repairs that.
+  // False for the second copy of a wave, and after a wave that one tree has
+  // lost, until the other delivers it.
   bool is_next_wave(const pb::Directive::Wave& wave) const {
-    return wave.number() == waves_.back().number + 1;
+    return phase_ != Phase::kFailed &&
+           wave.number() == waves_.back().number + 1;
   }
   // Bounds the time since the coordinator sent `wave`, which is the next one.
   Duration get_max_delay(const pb::Directive::Wave& wave, Time now) const {

@@ -13,14 +13,14 @@ PrimaryRuntime::Active::Active(PrimaryRuntime& runtime)
     : writer(runtime.context_, runtime.configuration_, runtime.state_.replicas,
              runtime.monitor_),
       grants(runtime.context_, runtime.configuration_, runtime.state_.clock,
-             runtime.state_.grant_relay,
+             runtime.state_.tree,
              [this](const pb::RevocationReply& reply) {
                admission.handle_revocation(reply);
              }),
       admission(runtime.context_, runtime.state_.view, runtime.state_.clock,
                 runtime.state_.replicas, runtime.state_.loader, writer,
                 runtime.state_.gate_sources, runtime.state_.write_order,
-                runtime.state_.memory, runtime.state_.grant_relay, grants,
+                runtime.state_.memory, runtime.state_.tree, grants,
                 [&runtime](const ReadingSet& readings) {
                   runtime.statistics_.admitted_reading_count += readings.size();
                   runtime.has_new_readings_ = true;

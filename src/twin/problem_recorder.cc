@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "commit/tree_reducer.h"
+#include "commit/report_collector.h"
 
 namespace twinwarp {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "commit/tree_reducer.h"
+#include "commit/report_collector.h"
 #include "kernel/chaotic_model.h"
 
 namespace twinwarp {

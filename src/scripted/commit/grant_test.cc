@@ -5,8 +5,8 @@ namespace twinwarp::scripted {
 namespace {
 
 // Every primary has granted granted_time_, and the source "slow" holds the
-// commit point at held_time_, which is earlier. Node 12 is an inner node of the
-// tree, and node 2 one of its children.
+// commit point at held_time_, which is earlier. The nodes 11 and 12 are the
+// parents of node 2.
 class GrantTest : public ClusterFixture {
  protected:
   static constexpr Duration kStep = 40 * kMillisecond;
@@ -50,7 +50,7 @@ class GrantTest : public ClusterFixture {
 };
 
 TEST_F(GrantTest, CommitsWithoutAReportFromAPrimary) {
-  get_cluster().get_network().cut_links(kLeaf, {0, 12});
+  get_cluster().get_network().cut_links(kLeaf, {0, 11, 12});
   advance_slow_source(granted_time_);
   get_cluster().run_for(kStep);
   EXPECT_EQ(read_commit_point(0).value(), granted_time_);
@@ -66,7 +66,7 @@ TEST_F(GrantTest, AdmitsAGrantedTimeThatIsNotCommitted) {
 }
 
 TEST_F(GrantTest, RefusesATimeThatWasCommittedWithoutItsKnowledge) {
-  get_cluster().get_network().cut_links(kLeaf, {12});
+  get_cluster().get_network().cut_links(kLeaf, {11, 12});
   advance_slow_source(granted_time_);
   get_cluster().run_for(kStep);
   EXPECT_EQ(wait_for_admission(
@@ -75,7 +75,7 @@ TEST_F(GrantTest, RefusesATimeThatWasCommittedWithoutItsKnowledge) {
 }
 
 TEST_F(GrantTest, RefusesASealedTimeThatNoWaveHasClosed) {
-  get_cluster().get_network().cut_links(kLeaf, {12});
+  get_cluster().get_network().cut_links(kLeaf, {11, 12});
   advance_slow_source(granted_time_);
   get_cluster().run_for(kStep);
   ASSERT_EQ(read_commit_point(kLeaf).value(), granted_time_);

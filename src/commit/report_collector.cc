@@ -1,16 +1,17 @@
-#include "commit/tree_reducer.h"
+#include "commit/report_collector.h"
 
 #include <algorithm>
 #include <utility>
 
+#include "base/check.h"
 #include "flow/flow_controller.h"
 #include "membership/slow_node_detector.h"
+#include "placement/placement.h"
 
 namespace twinwarp {
 namespace {
 
-void merge_report(pb::Report& merged, pb::Report report) {
-  if (merged.epoch() == 0) return merged.Swap(&report);
+void merge_gvt(pb::Report& merged, const pb::Report& report) {
   if (report.minimum_time() < merged.minimum_time()) {
     merged.set_minimum_time(report.minimum_time());
     merged.set_minimum_node(report.minimum_node());
@@ -27,14 +28,17 @@ void merge_report(pb::Report& merged, pb::Report report) {
   }
   merged.mutable_bulk_busy_times()->insert(report.bulk_busy_times().begin(),
                                            report.bulk_busy_times().end());
-  merge_load_report(report.load(), *merged.mutable_load());
-  if (report.max_delay().duration() > merged.max_delay().duration()) {
-    *merged.mutable_max_delay() = report.max_delay();
-  }
   merged.mutable_primaries()->MergeFrom(report.primaries());
   merged.mutable_batch_counts()->MergeFrom(report.batch_counts());
   merged.set_in_flight_count(merged.in_flight_count() +
                              report.in_flight_count());
+}
+
+void merge_health(pb::Report& merged, const pb::Report& report) {
+  merge_load_report(report.load(), *merged.mutable_load());
+  if (report.max_delay().duration() > merged.max_delay().duration()) {
+    *merged.mutable_max_delay() = report.max_delay();
+  }
   merged.set_lost_segment_count(merged.lost_segment_count() +
                                 report.lost_segment_count());
   merged.set_missing_segment_count(merged.missing_segment_count() +
@@ -77,45 +81,52 @@ void add_awaited_node(NodeIndex node, pb::Report& report) {
   }
 }
 
-TreeReducer::TreeReducer(const NodeContext& context,
-                         const pb::Configuration& configuration)
-    : context_(context),
-      epoch_(configuration.epoch()),
-      position_(find_tree_position(configuration, context.get_index())) {}
-
-void TreeReducer::forward_directive(const pb::Directive& directive) {
-  for (const NodeIndex child : position_.children) {
-    context_.messenger.send_message(child, directive);
+ReportCollector::ReportCollector(const pb::Configuration& configuration)
+    : primaries_(list_primaries(configuration)) {
+  for (const pb::Member& member : configuration.members()) {
+    if (is_participant(configuration, member.index()) &&
+        !primaries_.contains(member.index())) {
+      latest_reports_[member.index()];
+    }
   }
-  reductions_.emplace_back(merge_report)
-      .await_parts(position_.children.size() + 1,
-                   std::bind_front(&TreeReducer::send_report, this));
 }
 
-void TreeReducer::add_own_report(pb::Report report) {
-  report.set_epoch(epoch_);
-  report.set_minimum_node(context_.get_index());
-  add_report(context_.get_index(), std::move(report));
-}
-
-void TreeReducer::add_report(NodeIndex node, pb::Report report) {
-  // After a lost report only a new epoch continues.
-  if (report.wave() != next_waves_[node]) return;
-  const std::uint64_t position = next_waves_[node]++ - first_wave_;
-  TWINWARP_CHECK(position < reductions_.size());
-  reductions_[position].add_part(std::move(report));
-  if (reductions_.front().has_parts()) return;
-  reductions_.pop_front();
+std::optional<pb::Report> ReportCollector::add_report(NodeIndex node,
+                                                      pb::Report report) {
+  if (!primaries_.contains(node)) {
+    latest_reports_.at(node) = std::move(report);
+    return std::nullopt;
+  }
+  const std::uint64_t index = report.wave() - first_wave_;
+  if (index == waves_.size()) waves_.emplace_back();
+  Wave& wave = waves_.at(index);
+  report.set_minimum_node(node);
+  if (wave.report_count++ == 0) {
+    wave.merged = std::move(report);
+  } else {
+    merge_gvt(wave.merged, report);
+    merge_health(wave.merged, report);
+  }
+  if (wave.report_count < primaries_.size()) return std::nullopt;
+  TWINWARP_CHECK(index == 0);
+  pb::Report merged = std::move(wave.merged);
+  waves_.pop_front();
   ++first_wave_;
+  for (const auto& [other, latest] : latest_reports_) {
+    merge_health(merged, latest);
+    // Only the report of a wave shows that a replica has all of its segments.
+    if (latest.wave() == 0)
+      merged.set_missing_segment_count(merged.missing_segment_count() + 1);
+  }
+  return merged;
 }
 
-void TreeReducer::send_report(pb::Report report) const {
-  if (position_.parent != context_.get_index()) {
-    return context_.messenger.send_message(position_.parent, report);
+std::uint64_t ReportCollector::get_broadcast_wave() const {
+  std::uint64_t wave = std::max<std::uint64_t>(first_wave_, 1) - 1;
+  for (const auto& [node, latest] : latest_reports_) {
+    wave = std::min(wave, latest.wave());
   }
-  pb::RootReport root;
-  root.mutable_report()->Swap(&report);
-  context_.messenger.send_message(position_.parent, root);
+  return wave;
 }
 
 }  // namespace twinwarp

@@ -1,0 +1,19 @@
+# Two trees whose relays never wait
+
+**Problem.** Waves, reports, grants and watermarks used one tree. Each inner node merged the reports of all its children before it answered.
+So a stalled relay stopped commit for its whole subtree, and every wave waited for every node, also for those that are no primary.
+
+## Design
+
+Each node has a path to the coordinator in each of two trees, and a relay of one tree is a leaf of the other. The root has five children in each, and a relay 16.
+Up to 11 nodes therefore need no relay, 91 need one level of relays, and 1,000 two.
+
+| Question | Choice | Rejected |
+|---|---|---|
+| Who merges reports? | The coordinator. Each node's update travels unchanged. | Merging in the relays: sums cannot be deduplicated across two trees, and a relay would have to wait for its children. |
+| Duplicates and losses | Waves and updates are numbered, and only the next one counts. After a loss in one tree, the other delivers the missing message and its successors. | A buffer for later messages, which gains only if both trees fail at once. |
+| Whom does a wave await? | The primaries. Each other node contributes its latest report, and counts as lacking a segment until its first. | All nodes. Only the close of a source, and a read that a wave confirms, still need that. |
+| The notice that a late reading's time is committed | Each relay remembers which child awaits which time. | A direct message, which needs a connection from the coordinator to every primary. A broadcast of each commit: 160 packets on 80 nodes. |
+
+**Rule 13 is not needed in stage 1.** In-flight counts are wrong only when one group restarts alone. Catch-up keeps them anyway, so removing them from the live
+timeline would delete no code. They remain the way to commit while a primary has suspended its grants.

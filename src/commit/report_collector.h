@@ -1,0 +1,50 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <deque>
+#include <map>
+#include <optional>
+#include <set>
+
+#include "cluster/control.pb.h"
+#include "transport/network.h"
+
+namespace twinwarp {
+
+// The most problems, and the most failed objects, that one report lists.
+inline constexpr int kMaxProblemCount = 16;
+
+void add_awaited_node(NodeIndex node, pb::Report& report);
+
+// Merges the reports of an epoch's participants, on the coordinator. A wave
+// waits only for the primaries; each other participant contributes its latest
+// report. Performs no I/O.
+class ReportCollector {
+ public:
+  explicit ReportCollector(const pb::Configuration& configuration);
+
+  // Returns the merged report of the wave that `report` completes, if any.
+  // Requires: each node reports each wave once and in order, from wave 0.
+  std::optional<pb::Report> add_report(NodeIndex node, pb::Report report);
+
+  // Whether add_report has returned wave 0.
+  bool is_recovery_reported() const { return first_wave_ > 0; }
+  // The last wave that every participant has reported; 0 before the first.
+  std::uint64_t get_broadcast_wave() const;
+
+ private:
+  struct Wave {
+    pb::Report merged;
+    std::size_t report_count = 0;
+  };
+
+  const std::set<NodeIndex> primaries_;
+  // The waves that some primaries have reported, from first_wave_ on.
+  std::deque<Wave> waves_;
+  std::uint64_t first_wave_ = 0;
+  // Of the participants that are not primaries.
+  std::map<NodeIndex, pb::Report> latest_reports_;
+};
+
+}  // namespace twinwarp

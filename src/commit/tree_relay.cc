@@ -1,0 +1,155 @@
+#include "commit/tree_relay.h"
+
+#include <algorithm>
+
+namespace twinwarp {
+namespace {
+
+// The coordinator's machine spends most of its time on packets, so a node
+// limits those to its parents. See journal/commit-grants.md.
+constexpr Duration kMinBatchInterval = 3500 * kMicrosecond;
+constexpr Duration kMeanPacketInterval = 8 * kMillisecond;
+constexpr Duration kMaxPacketBacklog = 8 * kMeanPacketInterval;
+// Source reports wait for another packet at most this long after the last.
+constexpr Duration kSourceReportInterval = 60 * kMillisecond;
+
+}  // namespace
+
+void TreeRelay::start_epoch(const pb::Configuration& configuration) {
+  epoch_ = configuration.epoch();
+  position_ = find_tree_position(configuration, context_.get_index());
+  own_update_.Clear();
+  is_own_update_urgent_ = false;
+  sent_count_ = 0;
+  commit_point_.set_time(kMinTime);
+  commit_waiters_.clear();
+  backlog_end_time_ = send_time_ = kInfinitePast;
+  for (auto& [child, batch] : std::exchange(early_batches_, {})) {
+    receive_updates(child, batch);
+  }
+}
+
+void TreeRelay::announce_commit(const pb::CommitPoint& point) {
+  if (point.time() > commit_point_.time()) commit_point_ = point;
+  std::set<NodeIndex> children;
+  while (!commit_waiters_.empty() &&
+         commit_waiters_.begin()->first <= commit_point_.time()) {
+    children.insert(commit_waiters_.begin()->second);
+    commit_waiters_.erase(commit_waiters_.begin());
+  }
+  for (const NodeIndex child : children) {
+    context_.messenger.send_message(child, commit_point_);
+  }
+}
+
+void TreeRelay::add_report(pb::Report report) {
+  *own_update_.add_reports() = std::move(report);
+  is_own_update_urgent_ = true;
+}
+
+void TreeRelay::set_grant(const pb::Grant& grant) {
+  *own_update_.mutable_grant() = grant;
+  is_own_update_urgent_ = true;
+}
+
+void TreeRelay::add_watermark(const std::string& source, Time time,
+                              std::uint64_t source_version) {
+  pb::AdmittedWatermark& watermark = *own_update_.add_watermarks();
+  watermark.set_source(source);
+  watermark.set_time(time);
+  watermark.set_source_version(source_version);
+  is_own_update_urgent_ = true;
+}
+
+void TreeRelay::await_commit(Time time) {
+  own_update_.add_awaited_times(time);
+  is_own_update_urgent_ = true;
+}
+
+void TreeRelay::receive_updates(NodeIndex child, pb::UpdateBatch& batch) {
+  if (batch.epoch() > epoch_) {
+    early_batches_.emplace_back(child, std::move(batch));
+    return;
+  }
+  for (pb::NodeUpdate& update : *batch.mutable_updates()) {
+    add_commit_waiter(child, update);
+    if (!position_.parents.empty() || accept_update(update)) {
+      *relayed_updates_.add_updates() = std::move(update);
+    }
+  }
+  announce_commit(commit_point_);
+}
+
+void TreeRelay::add_commit_waiter(NodeIndex child,
+                                  const pb::NodeUpdate& update) {
+  if (update.epoch() != epoch_) return;
+  for (const Time time : update.awaited_times()) {
+    commit_waiters_.emplace(time, child);
+  }
+}
+
+bool TreeRelay::accept_update(const pb::NodeUpdate& update) {
+  auto& last = accepted_[update.node()];
+  const std::pair key(update.epoch(), update.sequence());
+  const std::uint64_t next_sequence =
+      last.first == update.epoch() ? last.second + 1 : 0;
+  // After a gap in one tree, the other delivers the missing update and its
+  // successors. Of an earlier epoch only the source reports count.
+  if (key <= last ||
+      (update.epoch() == epoch_ && update.sequence() != next_sequence)) {
+    return false;
+  }
+  last = key;
+  return true;
+}
+
+bool TreeRelay::is_flush_due(const SourceReportBuffer& source_reports) const {
+  const Time now = context_.get_running_time();
+  const bool is_urgent =
+      is_own_update_urgent_ || !relayed_updates_.updates().empty();
+  if (!is_urgent && !source_reports.has_reports()) return false;
+  // The next wave of a catch-up waits for this node's report.
+  if (position_.parents.empty() || !own_update_.reports().empty()) return true;
+  if (!is_urgent) return now - send_time_ >= kSourceReportInterval;
+  return context_.messenger.has_buffered_messages(position_.parents.front()) ||
+         (now - send_time_ >= kMinBatchInterval &&
+          backlog_end_time_ + kMeanPacketInterval - now <= kMaxPacketBacklog);
+}
+
+pb::UpdateBatch TreeRelay::take_own_update(SourceReportBuffer& source_reports) {
+  pb::UpdateBatch batch;
+  batch.set_epoch(epoch_);
+  if (!std::exchange(is_own_update_urgent_, false) &&
+      !source_reports.has_reports()) {
+    return batch;
+  }
+  pb::NodeUpdate& update = *batch.add_updates();
+  update.Swap(&own_update_);
+  update.set_node(context_.get_index());
+  update.set_epoch(epoch_);
+  update.set_sequence(sent_count_++);
+  if (source_reports.has_reports()) {
+    *update.mutable_source_reports() = source_reports.take_reports();
+  }
+  return batch;
+}
+
+pb::UpdateBatch TreeRelay::flush_updates(SourceReportBuffer& source_reports) {
+  if (epoch_ == 0 || !is_flush_due(source_reports)) return {};
+  const Time now = context_.get_running_time();
+  send_time_ = now;
+  backlog_end_time_ =
+      std::min(std::max(backlog_end_time_, now) + kMeanPacketInterval,
+               now + kMaxPacketBacklog);
+  const pb::UpdateBatch own = take_own_update(source_reports);
+  pb::UpdateBatch batch = std::exchange(relayed_updates_, {});
+  batch.MergeFrom(own);
+  if (position_.parents.empty()) return batch;
+  context_.messenger.send_message(position_.parents.front(), batch);
+  if (position_.parents.size() > 1 && !own.updates().empty()) {
+    context_.messenger.send_message(position_.parents.back(), own);
+  }
+  return {};
+}
+
+}  // namespace twinwarp

@@ -1,0 +1,140 @@
+#include "placement/tree.h"
+
+#include <algorithm>
+#include <cstddef>
+#include <ranges>
+#include <string>
+#include <utility>
+
+#include "base/check.h"
+#include "cluster/voter_set.h"
+#include "placement/placement.h"
+
+namespace twinwarp {
+namespace {
+
+// Five in each tree.
+constexpr std::size_t kRootChildCount = 10;
+constexpr std::size_t kRelayChildCount = 16;
+
+bool is_healthy(const pb::Member& member) {
+  return member.state() == pb::Member::ACTIVE;
+}
+
+// Returns the participants except the root, the best relays first.
+std::vector<NodeIndex> list_candidates(const pb::Configuration& configuration) {
+  const VoterSet voters(configuration);
+  std::vector<const pb::Member*> members;
+  for (const pb::Member& member : configuration.members()) {
+    if (!voters.contains_node(member.index())) members.push_back(&member);
+  }
+  std::vector<NodeIndex> order;
+  // The last leaf fills each gap. Closing it by a shift would give most nodes
+  // new neighbors, to which they would have to connect during the recovery.
+  for (int high = static_cast<int>(members.size()) - 1, low = 0; low <= high;
+       --high) {
+    int index = high;
+    while (!is_healthy(*members[index]) && low < high) index = low++;
+    if (is_healthy(*members[index])) order.push_back(members[index]->index());
+  }
+  // Control nodes, which have other work, and nodes that may be slow or about
+  // to leave come last, as leaves.
+  std::vector<NodeIndex> unhealthy_nodes;
+  for (const pb::Member& member :
+       std::views::reverse(configuration.members())) {
+    const NodeIndex node = member.index();
+    if (node == configuration.coordinator()) continue;
+    if (!is_healthy(member)) {
+      if (is_participant(configuration, node)) unhealthy_nodes.push_back(node);
+    } else if (voters.contains_node(node)) {
+      order.push_back(node);
+    }
+  }
+  order.insert(order.end(), unhealthy_nodes.begin(), unhealthy_nodes.end());
+  return order;
+}
+
+// The candidates 2i and 2i + 1 are the relays with index i in the two trees.
+class TreeLayout {
+ public:
+  explicit TreeLayout(const pb::Configuration& configuration)
+      : nodes_(list_candidates(configuration)),
+        relay_count_(
+            (nodes_.size() - get_root_child_count() + kRelayChildCount - 1) /
+            kRelayChildCount) {
+    separate_zones(configuration);
+  }
+
+  const std::vector<NodeIndex>& get_nodes() const { return nodes_; }
+  // Of both trees. They are the first nodes.
+  std::size_t get_relay_count() const { return 2 * relay_count_; }
+  std::size_t get_root_child_count() const {
+    return std::min(kRootChildCount, nodes_.size());
+  }
+
+  // Returns the parent of nodes_[rank] in `tree`, which is 0 or 1.
+  // Requires: rank >= kRootChildCount.
+  NodeIndex find_parent(std::size_t rank, std::size_t tree) const {
+    std::size_t index = rank - kRootChildCount;
+    // The tree's own relays precede those of the other tree.
+    if (rank < get_relay_count()) {
+      index = index / 2 +
+              (rank % 2 == tree ? 0 : relay_count_ - kRootChildCount / 2);
+    }
+    return nodes_[2 * (index / kRelayChildCount) + tree];
+  }
+
+ private:
+  // Gives the two relays of each index different zones, as far as possible.
+  void separate_zones(const pb::Configuration& configuration) {
+    const VoterSet voters(configuration);
+    for (std::size_t rank = 0; rank < get_relay_count(); rank += 2) {
+      const std::string& zone =
+          find_member(configuration, nodes_[rank])->zone();
+      const auto partner = nodes_.begin() + static_cast<int>(rank) + 1;
+      const auto other = std::find_if(partner, nodes_.end(), [&](auto node) {
+        const pb::Member& member = *find_member(configuration, node);
+        return (zone.empty() || member.zone() != zone) && is_healthy(member) &&
+               !voters.contains_node(node);
+      });
+      if (other != nodes_.end()) std::iter_swap(partner, other);
+    }
+  }
+
+  std::vector<NodeIndex> nodes_;
+  // In each tree.
+  const std::size_t relay_count_;
+};
+
+}  // namespace
+
+TreePosition find_tree_position(const pb::Configuration& configuration,
+                                NodeIndex node) {
+  TWINWARP_CHECK(is_participant(configuration, node));
+  const TreeLayout layout(configuration);
+  const NodeIndex root = configuration.coordinator();
+  TreePosition position;
+  for (std::size_t rank = 0; rank < layout.get_nodes().size(); ++rank) {
+    const NodeIndex child = layout.get_nodes()[rank];
+    std::vector<NodeIndex> parents =
+        rank < kRootChildCount
+            ? std::vector{root}
+            : std::vector{layout.find_parent(rank, rank % 2),
+                          layout.find_parent(rank, 1 - rank % 2)};
+    if (std::ranges::count(parents, node) > 0)
+      position.children.push_back(child);
+    if (child == node) position.parents = std::move(parents);
+  }
+  return position;
+}
+
+std::vector<NodeIndex> list_inner_tree_nodes(
+    const pb::Configuration& configuration) {
+  const TreeLayout layout(configuration);
+  std::vector<NodeIndex> nodes = layout.get_nodes();
+  nodes.resize(layout.get_relay_count());
+  nodes.push_back(configuration.coordinator());
+  return nodes;
+}
+
+}  // namespace twinwarp
