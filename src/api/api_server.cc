@@ -48,6 +48,7 @@ struct Attachment {
     add_map_routes(context);
     add_alarm_routes(context);
     add_estimate_routes(context);
+    add_event_routes(context);
     add_export_routes(context);
     add_snapshot_routes(context);
     add_catalog_routes(context);

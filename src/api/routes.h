@@ -10,6 +10,7 @@ void add_alarm_routes(ApiContext& context);
 void add_catalog_routes(ApiContext& context);
 void add_diagnostics_routes(ApiContext& context);
 void add_estimate_routes(ApiContext& context);
+void add_event_routes(ApiContext& context);
 void add_export_routes(ApiContext& context);
 // `tag_map` must outlive `context`.
 void add_influx_routes(ApiContext& context, const TagMap& tag_map);

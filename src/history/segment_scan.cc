@@ -20,11 +20,14 @@ auto is_entry_through(Time time) {
 // Visits the chunks from `index` on, and reduces `remaining_count` by their
 // cost until that is 0.
 template <typename Entry, typename VisitChunk>
-void take_chunks(const EntryLog<Entry>& entries, Time time, std::size_t& index,
+void take_chunks(const EntryLog<Entry>& entries,
+                 const SegmentSelection& selection, std::size_t& index,
                  std::size_t& remaining_count, VisitChunk visit_chunk) {
   for (; index < entries.get_chunks().size() && remaining_count > 0; ++index) {
     const EntryChunk<Entry>& chunk = entries.get_chunks()[index];
-    if (chunk.get_summary().min_time > time) continue;
+    if (chunk.get_summary().min_time > selection.to ||
+        chunk.get_summary().max_time <= selection.skipped_time)
+      continue;
     visit_chunk(chunk);
     remaining_count -=
         chunk.is_packed()
@@ -92,7 +95,7 @@ bool SegmentScan::scan_part(const Segment& segment, SegmentVisitor& visitor) {
   }
   if (selection.changes != SegmentSelection::Changes::kNone) {
     std::vector<StateChange> buffer;
-    take_chunks(segment.changes, selection.to, change_index_, remaining_count,
+    take_chunks(segment.changes, selection, change_index_, remaining_count,
                 [&](const auto& chunk) {
                   visitor.visit_changes(
                       selection.changes == SegmentSelection::Changes::kAll
@@ -102,7 +105,7 @@ bool SegmentScan::scan_part(const Segment& segment, SegmentVisitor& visitor) {
   }
   if (selection.has_events) {
     std::vector<Event> buffer;
-    take_chunks(segment.events, selection.to, event_index_, remaining_count,
+    take_chunks(segment.events, selection, event_index_, remaining_count,
                 [&](const auto& chunk) {
                   visitor.visit_events(chunk.read_entries(buffer));
                 });

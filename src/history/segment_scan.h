@@ -29,6 +29,8 @@ struct SegmentSelection {
   // Of the changes and events through this time, only their result is needed.
   // Without Changes::kAll, that holds through `to`.
   Time compacted_time = kMinTime;
+  // The changes and events through this time are not needed at all.
+  Time skipped_time = kMinTime;
 };
 
 inline SegmentSelection select_readings(Time from, Time to) {

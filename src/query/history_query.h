@@ -56,6 +56,7 @@ struct MapArguments {
   // Of the segment.
   Time begin_time = 0;
   VersionIndex version = 0;
+  LpIndex lp = 0;
   // Outlives the mapper.
   std::string_view argument;
 };

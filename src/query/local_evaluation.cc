@@ -73,6 +73,7 @@ LocalEvaluation::Item LocalEvaluation::create_item() const {
           {.from = std::max(header_.from(), layout.get_begin_time(id)),
            .to = std::min(header_.to(), layout.get_end_time(id)),
            .begin_time = layout.get_begin_time(id),
+           .lp = id.lp,
            .argument = header_.argument()}};
 }
 
