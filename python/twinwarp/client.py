@@ -1,5 +1,6 @@
 """Queries and scenarios."""
 
+import contextlib
 import json
 import time
 import uuid
@@ -44,6 +45,19 @@ def _build_target(*segments: str, **parameters: Any) -> str:
 
 def _encode_json(body: Any) -> bytes:
     return json.dumps(body, default=convert_to_nanoseconds).encode()
+
+
+def _iterate_json_lines(response: Any) -> Iterator[dict[str, Any]]:
+    try:
+        for line in response:
+            entry = json.loads(line)
+            if "error" in entry:
+                raise UnavailableError(create_api_error(503, line))
+            yield entry
+    except urllib3.exceptions.HTTPError as error:
+        raise UnavailableError(f"the export is incomplete: {error}") from error
+    finally:
+        response.close()
 
 
 class Client:
@@ -139,27 +153,56 @@ class Client:
         """Likewise yields the readings that were refused as late and archived."""
         return self._iterate_export("late-readings", start, end, sensor)
 
+    def iterate_events(
+        self,
+        start: Optional[Instant] = None,
+        end: Optional[Instant] = None,
+        *,
+        cursor: Optional[str] = None,
+        follow: bool = False,
+        types: Optional[Sequence[str]] = None,
+        area: Optional[str] = None,
+        object_name: Optional[str] = None,
+    ) -> Iterator[dict[str, Any]]:
+        """Yields the committed events after `start` or `cursor`, in order.
+
+        After a node fails, it resumes on another one without a gap or a repeat.
+        """
+        while True:
+            target = _build_target(
+                "events",
+                from_=start,
+                to=end,
+                cursor=cursor,
+                follow="true" if follow else None,
+                types=None if types is None else ",".join(types),
+                area=area,
+                object=object_name,
+            )
+            response = self._open_stream(target, _ATTEMPT_TIMEOUT_SECONDS)
+            with contextlib.suppress(UnavailableError):
+                for event in _iterate_json_lines(response):
+                    start, cursor = None, event["cursor"]
+                    yield event
+                if not follow:
+                    return
+
+    def _open_stream(self, target: str, read_timeout: float) -> Any:
+        return self.transport.send_until_decided(
+            "GET",
+            target,
+            timeout=self.timeout,
+            attempt_timeout=read_timeout,
+            is_streamed=True,
+        )
+
     def _iterate_export(
         self, route: str, start: Instant, end: Instant, sensor: Optional[str]
     ) -> Iterator[Reading]:
-        response = self.transport.send_until_decided(
-            "GET",
-            _build_target(route, from_=start, to=end, sensor=sensor),
-            timeout=self.timeout,
-            attempt_timeout=self.timeout,
-            is_streamed=True,
-        )
-        try:
-            for line in response:
-                entry = json.loads(line)
-                if "error" in entry:
-                    raise UnavailableError(create_api_error(503, line))
-                times = entry.keys() & {"time", "original_time"}
-                yield Reading(**entry | {x: parse_time(entry[x]) for x in times})
-        except urllib3.exceptions.HTTPError as error:
-            raise UnavailableError(f"the export is incomplete: {error}") from error
-        finally:
-            response.close()
+        target = _build_target(route, from_=start, to=end, sensor=sensor)
+        for entry in _iterate_json_lines(self._open_stream(target, self.timeout)):
+            times = entry.keys() & {"time", "original_time"}
+            yield Reading(**entry | {x: parse_time(entry[x]) for x in times})
 
     def submit_orders(self, orders: Sequence[Mapping[str, Any]]) -> int:
         """Returns the time at which the orders, which are durable, take effect."""

@@ -20,3 +20,8 @@ set_property(SOURCE static_routes.cc PROPERTY COMPILE_DEFINITIONS
   TWINWARP_SOURCE_DIR="${PROJECT_SOURCE_DIR}"
   TWINWARP_BINARY_DIR="${PROJECT_BINARY_DIR}")
 add_dependencies(twinwarp_api dashboard)
+
+if(TWINWARP_BUILD_TESTS)
+  target_compile_definitions(api_test PRIVATE
+    TWINWARP_EXAMPLES_DIRECTORY="${PROJECT_SOURCE_DIR}/examples")
+endif()

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <fstream>
+#include <map>
 #include <string>
 
 #include "cli/command.h"
@@ -36,6 +37,18 @@ inline void add_client_options(CLI::App& command, ClientOptions& options) {
       ->envname("TWINWARP_URL")
       ->required();
   add_credential_options(command, options.token, options.ca_file);
+}
+
+// Adds --NAME, whose value the server receives as a query parameter.
+inline CLI::Option* add_query_parameter_option(
+    CLI::App& command, std::map<std::string, std::string>& parameters,
+    const std::string& name, const char* help) {
+  return command.add_option_function<std::string>(
+      "--" + name,
+      [&parameters, name](const std::string& value) {
+        parameters[name] = value;
+      },
+      help);
 }
 
 }  // namespace twinwarp

@@ -55,6 +55,22 @@ void add_cluster_client_options(CLI::App& command,
   add_credential_options(command, options.token, options.ca_file);
 }
 
+CLI::Option* add_broker_options(CLI::App& command, MqttOptions& options) {
+  CLI::Option* const host =
+      command.add_option("--broker", options.host, "Host of the MQTT 5 broker");
+  command.add_option("--broker-port", options.port, "Port of the broker")
+      ->check(CLI::Range(1, 65535))
+      ->capture_default_str();
+  command.add_option("--broker-user", options.username, "User name");
+  command.add_option("--broker-password", options.password, "Password")
+      ->envname("TWINWARP_BROKER_PASSWORD");
+  command
+      .add_option("--broker-ca-file", options.ca_file,
+                  "Use TLS, and trust the certificates in this PEM file")
+      ->check(CLI::ExistingFile);
+  return host;
+}
+
 CLI::Option* add_duration_option(CLI::App& command, const std::string& name,
                                  Duration& duration,
                                  const std::string& description) {

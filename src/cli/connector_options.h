@@ -4,6 +4,7 @@
 
 #include "cli/command.h"
 #include "client/cluster_client.h"
+#include "connectors/mqtt_session.h"
 #include "formats/readings_file.h"
 
 // Options that the commands with a connector share.
@@ -12,6 +13,9 @@ namespace twinwarp {
 // Adds the options of add_client_options, with a repeatable --url.
 void add_cluster_client_options(CLI::App& command,
                                 ClusterClientOptions& options);
+
+// Adds the options for connecting to a broker, and returns --broker.
+CLI::Option* add_broker_options(CLI::App& command, MqttOptions& options);
 
 // Adds an option such as "--delay 10ms", whose default is `duration`.
 CLI::Option* add_duration_option(CLI::App& command, const std::string& name,

@@ -6,10 +6,11 @@
 #include <optional>
 
 #include "absl/strings/ascii.h"
-#include "base/file.h"
-#include "cli/command.h"
+#include "base/files.h"
+#include "cli/client_options.h"
 #include "cli/connector_options.h"
 #include "connectors/event_publisher.h"
+#include "node/secrets.h"
 
 namespace twinwarp {
 namespace {
@@ -49,7 +50,8 @@ void run_events(EventsOptions options) {
                                            : print_events(events));
         return cursor_file.empty()
                    ? absl::OkStatus()
-                   : write_file_durably(cursor_file, events.back().cursor + "\n");
+                   : write_file_durably(cursor_file,
+                                        events.back().cursor + "\n");
       }));
 }
 
@@ -58,7 +60,8 @@ void run_events(EventsOptions options) {
 void add_events_command(CLI::App& app) {
   const auto options = std::make_shared<EventsOptions>();
   CLI::App& command = *app.add_subcommand(
-      "events", "Print committed events as JSON Lines, or publish them to MQTT");
+      "events",
+      "Print committed events as JSON Lines, or publish them to MQTT");
   add_cluster_client_options(command, options->cluster);
   const auto add_parameter = [&](const std::string& name, const char* help) {
     add_query_parameter_option(command, options->parameters, name, help);

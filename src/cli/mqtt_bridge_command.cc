@@ -11,25 +11,6 @@
 namespace twinwarp {
 namespace {
 
-void add_broker_options(CLI::App& command, MqttOptions& options) {
-  command.add_option("--broker", options.host, "Host of the MQTT 5 broker")
-      ->required();
-  command.add_option("--broker-port", options.port, "Port of the broker")
-      ->check(CLI::Range(1, 65535))
-      ->capture_default_str();
-  command
-      .add_option("--topic", options.topic_filters,
-                  "Topic filters, such as 'plant/#' or 'spBv1.0/#'")
-      ->required();
-  command.add_option("--broker-user", options.username, "User name");
-  command.add_option("--broker-password", options.password, "Password")
-      ->envname("TWINWARP_BROKER_PASSWORD");
-  command
-      .add_option("--broker-ca-file", options.ca_file,
-                  "Use TLS, and trust the certificates in this PEM file")
-      ->check(CLI::ExistingFile);
-}
-
 std::filesystem::path get_default_state_file(const BridgeOptions& options) {
   const char* const home = secure_getenv("HOME");
   return fmt::format("{}/.local/state/twinwarp/{}-{}-{}.arrivals",
@@ -44,7 +25,11 @@ void add_mqtt_bridge_command(CLI::App& app) {
   CLI::App& command = *app.add_subcommand(
       "mqtt-bridge", "Forward JSON and Sparkplug B messages from a broker");
   add_cluster_client_options(command, options->cluster);
-  add_broker_options(command, options->broker);
+  add_broker_options(command, options->broker)->required();
+  command
+      .add_option("--topic", options->broker.topic_filters,
+                  "Topic filters, such as 'plant/#' or 'spBv1.0/#'")
+      ->required();
   command
       .add_option("--source", options->source,
                   "Name of this bridge; each bridge needs its own")

@@ -37,11 +37,7 @@ std::string create_path(QueryOptions& options) {
 
 void run_query(QueryOptions options) {
   std::string target = create_path(options);
-  char separator = '?';
-  for (const auto& [name, value] : options.parameters) {
-    target += fmt::format("{}{}={}", std::exchange(separator, '&'), name,
-                          encode_url_component(value));
-  }
+  target += encode_url_query(options.parameters);
   // An export sends nothing while it searches history without readings.
   const bool is_export = options.report.ends_with("readings");
   if (is_export) options.client.timeout = kHour;
@@ -67,12 +63,7 @@ void add_query_command(CLI::App& app) {
       "query", "Read the twin; without options, the whole plant's summary");
   add_client_options(command, options->client);
   const auto add_parameter = [&](const std::string& name, const char* help) {
-    return command.add_option_function<std::string>(
-        "--" + name,
-        [options, name](const std::string& value) {
-          options->parameters[name] = value;
-        },
-        help);
+    return add_query_parameter_option(command, options->parameters, name, help);
   };
   CLI::Option* const object = add_parameter("object", "One object, by name");
   add_parameter("at", "The instant to read; default: the commit point");

@@ -102,8 +102,9 @@ absl::Status consume_events(const ClusterClientOptions& options,
   bool is_final = false;
   const auto attempt_read = [&] {
     status = connection.read_from_next_node();
-    is_final = !connection.get_handler_status().ok() ||
-               !(absl::IsUnavailable(status) || absl::IsResourceExhausted(status));
+    is_final =
+        !connection.get_handler_status().ok() ||
+        !(absl::IsUnavailable(status) || absl::IsResourceExhausted(status));
     if (!is_final) spdlog::warn("resuming: {}", std::string(status.message()));
     return is_final || connection.poll_progress();
   };

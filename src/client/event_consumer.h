@@ -20,7 +20,8 @@ struct ReceivedEvent {
 };
 
 // Receives consecutive events; never none. An error ends consume_events.
-using EventHandler = std::function<absl::Status(std::span<const ReceivedEvent>)>;
+using EventHandler =
+    std::function<absl::Status(std::span<const ReceivedEvent>)>;
 
 // Blocks while it reads GET /v1/events with the query `parameters`. After a
 // node fails, it resumes on another one without a gap or a repeat. With

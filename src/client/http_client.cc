@@ -48,6 +48,16 @@ absl::Status convert_to_status(const ClientResponse& response) {
           fmt::format("{} (HTTP {})", message, response.status)};
 }
 
+std::string encode_url_query(
+    const std::map<std::string, std::string>& parameters) {
+  std::string query;
+  for (const auto& [name, value] : parameters) {
+    query += fmt::format("{}{}={}", query.empty() ? '?' : '&', name,
+                         encode_url_component(value));
+  }
+  return query;
+}
+
 std::string encode_url_component(std::string_view text) {
   return boost::urls::encode(text, boost::urls::unreserved_chars);
 }

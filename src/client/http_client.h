@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
 #include <nlohmann/json_fwd.hpp>
 #include <string>
@@ -35,6 +36,9 @@ absl::Status convert_to_status(const ClientResponse& response);
 
 // Percent-encodes a path segment or a query value.
 std::string encode_url_component(std::string_view text);
+// Returns "?NAME=VALUE&...", or "" without `parameters`.
+std::string encode_url_query(
+    const std::map<std::string, std::string>& parameters);
 
 // A blocking HTTP(S) client with one keep-alive connection, opened on demand.
 // Not thread-safe. A connection failure or timeout is kUnavailable; an invalid

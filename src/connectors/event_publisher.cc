@@ -29,7 +29,8 @@ absl::Status EventPublisher::attempt_publication(
   }
   for (const ReceivedEvent& event : events) {
     std::string topic = topic_prefix_ + "/" + event.type;
-    if (!event.object.empty()) topic += "/" + encode_url_component(event.object);
+    if (!event.object.empty())
+      topic += "/" + encode_url_component(event.object);
     TWINWARP_RETURN_IF_ERROR(
         session_->publish_message({std::move(topic), event.line}, 1).status());
   }

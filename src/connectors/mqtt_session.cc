@@ -212,6 +212,7 @@ void MqttSession::handle_puback(int packet_id, int reason) {
                          : absl::StatusCode::kUnavailable,
                      fmt::format("the broker has rejected a message: {}",
                                  mosquitto_reason_string(reason))};
+  first_publish_error_.Update(publish_status_);
 }
 
 void MqttSession::handle_message(ReceivedMessage message) {

@@ -75,6 +75,12 @@ class MqttSession {
   // allow its topic.
   const absl::Status& get_publish_status() const { return publish_status_; }
 
+  const absl::Status& get_first_publish_error() const {
+    return first_publish_error_;
+  }
+  bool has_unpublished_messages() const {
+    return !unpublished_packet_ids_.empty();
+  }
   // The number of published messages that the broker has acknowledged since it
   // last delivered one with QoS 1.
   int get_consecutive_puback_count() const { return consecutive_puback_count_; }
@@ -123,6 +129,7 @@ class MqttSession {
   // Of the PUBLISH packet that was read last.
   bool has_dup_flag_ = false;
   absl::Status publish_status_;
+  absl::Status first_publish_error_;
   // An error that a callback has met.
   absl::Status status_;
 };

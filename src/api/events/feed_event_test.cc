@@ -1,0 +1,181 @@
+#include "api/events/feed_event.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <map>
+#include <set>
+
+#include "api/events/event_text.h"
+#include "api/events/lp_observer.h"
+#include "plant/state/held_parts.h"
+#include "plant/testing/random_plant.h"
+
+namespace twinwarp {
+namespace {
+
+using plant::kTestStartTime;
+using EventType = FeedEvent::Type;
+
+// Runs a plant one instant at a time, and derives the events of each.
+class ObservedPlant {
+ public:
+  explicit ObservedPlant(const std::string& file)
+      : plant_(file),
+        version_(plant::unwrap_result(plant::parse_plant(file))),
+        snapshot_(plant_.take_snapshot()) {
+    add_entries({});
+  }
+
+  const PlantVersion& get_version() const { return version_; }
+  const Snapshot& get_snapshot() const { return snapshot_; }
+
+  void add_readings(const std::vector<Reading>& readings) {
+    plant_.add_readings(readings);
+    for (const Reading& reading : readings) reading_times_.insert(reading.time);
+  }
+
+  // Returns the events of the next instant, or of none at `end_time`.
+  std::vector<FeedEvent> run_next_instant(Time end_time) {
+    Time time = end_time;
+    if (const auto next = reading_times_.upper_bound(snapshot_.time);
+        next != reading_times_.end()) {
+      time = std::min(time, *next);
+    }
+    for (const Event& event : snapshot_.pending_events)
+      time = std::min(time, event.time);
+    plant_.run_until(time - kTestStartTime);
+    add_entries(std::exchange(snapshot_, plant_.take_snapshot()).objects);
+    std::vector<FactChange> changes;
+    while (observer_.advance_toward(version_, time, changes)) {
+    }
+    return resolve_events(changes);
+  }
+
+ private:
+  void add_entries(const std::vector<ObjectState>& previous) {
+    for (const ObjectState& state : snapshot_.objects) {
+      if (previous.empty() || previous[state.object] != state)
+        observer_.add_change({snapshot_.time, state});
+    }
+    for (const Event& event : snapshot_.pending_events) {
+      if (event.send_time == snapshot_.time) observer_.add_event(event);
+    }
+  }
+
+  plant::TestPlant plant_;
+  const PlantVersion version_;
+  Snapshot snapshot_;
+  LpObserver observer_{kTestStartTime};
+  std::set<Time> reading_times_;
+};
+
+// What a consumer knows.
+struct ConsumerState {
+  explicit ConsumerState(const ObservedPlant& plant) {
+    for (const auto& part :
+         plant.get_version().list_parts(plant.get_snapshot()))
+      positions.emplace(part.object, part.id);
+    for (const auto& [object, bytes] : plant.get_snapshot().objects) {
+      statuses.push_back(plant.get_version().get_status_name(bytes));
+      const plant::StateView state(bytes);
+      sent_counts.push_back(plant::count_sent_parts(state));
+      discrepancy_counts.push_back(
+          state.copy_record<plant::DiscrepancyRecord>().count);
+      alarm_counts.push_back(state.count_records<plant::ActiveSensorRecord>());
+    }
+  }
+
+  void apply_event(const FeedEvent& event) {
+    const bool is_replacement = event.type == EventType::kCorrection &&
+                                event.number == FeedEvent::kReplacedId;
+    if (event.part != plant::PartId{}) {
+      if (event.type == EventType::kDeparted || is_replacement) {
+        const auto part = is_replacement ? event.replaced_part : event.part;
+        ASSERT_EQ(positions.erase({event.object, part.format_text()}), 1);
+      }
+      if (event.type == EventType::kEntered || is_replacement) {
+        ASSERT_TRUE(
+            positions.emplace(event.object, event.part.format_text()).second);
+      }
+    }
+    if (event.type == EventType::kDeparted && event.number != plant::kNoObject)
+      ++sent_counts[event.object];
+    if (event.type == EventType::kStatus)
+      statuses[event.object] = kStatusNames[event.number];
+    if (event.type == EventType::kAlarm)
+      alarm_counts[event.object] += event.count;
+    if (event.type == EventType::kCorrection && !is_replacement)
+      discrepancy_counts[event.object] += event.count;
+  }
+
+  bool operator==(const ConsumerState&) const = default;
+
+  std::set<std::pair<ObjectIndex, std::string>> positions;
+  std::vector<std::string_view> statuses;
+  std::vector<std::uint64_t> sent_counts;
+  std::vector<std::uint64_t> discrepancy_counts;
+  std::vector<std::uint64_t> alarm_counts;
+};
+
+TEST(FeedEventTest, ConsumerOfRandomPlantsHasTheStateAfterEachInstant) {
+  constexpr Duration kDuration = 2 * kMinute;
+  std::map<EventType, int> counts;
+  for (std::uint64_t seed = 0; seed < 200; ++seed) {
+    plant::RandomPlant random(seed);
+    ObservedPlant plant(random.draw_valid_file());
+    plant.add_readings(random.draw_readings(
+        plant.get_version().get_definition(), seed % 3 * 100, kDuration));
+    ConsumerState consumer(plant);
+    for (int step = 0;
+         step < 500 && plant.get_snapshot().time < kTestStartTime + kDuration;
+         ++step) {
+      SCOPED_TRACE(fmt::format("seed={} step={}", seed, step));
+      for (const auto& event :
+           plant.run_next_instant(kTestStartTime + kDuration)) {
+        ASSERT_NO_FATAL_FAILURE(consumer.apply_event(event));
+        ++counts[event.type];
+      }
+      ASSERT_TRUE(consumer == ConsumerState(plant));
+    }
+  }
+  EXPECT_EQ(counts.size(), 5);
+}
+
+TEST(FeedEventTest, ListsTheObjectsThatAPartPassesInZeroTime) {
+  ObservedPlant plant(plant::format_plant_file(R"(
+      {"name": "in", "type": "source", "interval": "1h", "next": ["weld"]},
+      {"name": "weld", "type": "station", "cycle_time": "1m", "initial_parts": 1,
+       "next": ["queue"]},
+      {"name": "queue", "type": "buffer", "capacity": 4, "next": ["out"]},
+      {"name": "out", "type": "sink"})"));
+  const plant::PlantDefinition& definition =
+      plant.get_version().get_definition();
+  std::vector<std::string> steps;
+  while (plant.get_snapshot().time < kTestStartTime + 90 * kSecond) {
+    for (const auto& event :
+         plant.run_next_instant(kTestStartTime + 90 * kSecond)) {
+      if (event.part != plant::PartId::generate_id(1, 0)) continue;
+      steps.push_back(fmt::format(
+          "{} {}", FeedEvent::kTypeNames[static_cast<std::size_t>(event.type)],
+          definition.objects[event.object].name));
+    }
+  }
+  EXPECT_THAT(steps, testing::ElementsAre("departed weld", "entered queue",
+                                          "departed queue", "entered out",
+                                          "departed out"));
+}
+
+TEST(EventCursorTest, ParsesOnlyItsOwnTextOfTheSameCluster) {
+  const EventCursor cursor = {kTestStartTime, 7};
+  const std::string text = format_event_cursor(9, cursor);
+  EXPECT_EQ(parse_event_cursor(9, text).value(), cursor);
+  EXPECT_TRUE(absl::IsOutOfRange(parse_event_cursor(8, text).status()));
+  for (std::size_t size = 0; size < text.size(); ++size) {
+    EXPECT_TRUE(absl::IsInvalidArgument(
+        parse_event_cursor(9, text.substr(0, size)).status()));
+  }
+}
+
+}  // namespace
+}  // namespace twinwarp
