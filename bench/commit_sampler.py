@@ -6,7 +6,7 @@ import multiprocessing
 import threading
 from functools import partial
 from multiprocessing.connection import Connection
-from typing import Any
+from typing import Any, Optional
 
 from harness.client import MILLISECOND, SECOND, Client, Endpoints, get_time
 from harness.workers import Workers
@@ -56,6 +56,7 @@ class CommitSampler:
         # (response time, commit point, request time)
         self._samples: list[tuple[int, int, int]] = []
         self._end_time = 0
+        self._advances: list[tuple[int, int]] = []
         context = multiprocessing.get_context("spawn")
         self._connection, child_connection = context.Pipe()
         arguments = (endpoints, child_connection)
@@ -89,6 +90,12 @@ class CommitSampler:
         }
         known_lags = self.list_known_lags(start + SAMPLE_INTERVAL, end)
         return [lags.get(index, lag) for index, (_, lag) in enumerate(known_lags)]
+
+    def find_commit_time(self, instant: int) -> Optional[int]:
+        """Returns when a response first had `instant` committed. Call it after exit."""
+        self._advances = self._advances or self._list_advances()
+        index = bisect.bisect_left(self._advances, instant, key=lambda x: x[1])
+        return self._advances[index][0] if index < len(self._advances) else None
 
     def list_known_lags(self, start: int, end: int) -> list[tuple[int, int]]:
         """Returns (tick, lag of the highest commit point known at that tick)."""

@@ -17,6 +17,7 @@ from checker.audit import run_verify
 from churn import FAULT_DURATION, FAULT_PERIOD, SELECTION_LEAD_TIME
 from commit_sampler import SAMPLE_INTERVAL, CommitSampler, summarize_faults
 from disturbances import MIN_RUN_DURATION, Disturbances, add_disturbance_options
+from event_consumers import EventConsumers
 from fault_trials import sleep_until
 from feed_sampler import FeedSampler
 from experiment import MAX_HEALTHY_LAG
@@ -70,6 +71,8 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument(
         "--solo-what-ifs", type=int, default=1, help="timed alone, before the planners"
     )
+    parser.add_argument("--consumers", type=int, default=0, help="of the event feed")
+    parser.add_argument("--by-area", action="store_true", help="one for each consumer")
     parser.add_argument("--stalls", type=int, default=5, help="how many to list")
     parser.add_argument(
         "--verify-seconds",
@@ -127,6 +130,7 @@ def measure_load(
     if cluster := deployment.cluster:
         processes = {node: LocalNodeProcess(cluster, node) for node in cluster.indices}
     planners = Planners(endpoints, options.horizon, options.seed)
+    consumers = EventConsumers(endpoints, options.consumers, options.by_area)
     time.sleep(options.warm_up)
     solo_report = time_isolated_scenarios(planners, options.solo_what_ifs)
     with CommitSampler(endpoints) as commit_sampler, Workers() as workers:
@@ -167,6 +171,8 @@ def measure_load(
         "solo_what_ifs": solo_report,
         "what_ifs": planners.cancel_scenarios(),
         **node_sampler.get_report(),
+        "events": options.consumers
+        and consumers.stop_consumers(commit_sampler, start, end),
         "feed_delay_ms": feed_delays,
         "client_steal_share": steal_share,
         "client_load_average": round(os.getloadavg()[0], 1),
