@@ -33,7 +33,7 @@ def _send_arrivals(
     endpoints: Endpoints, areas: dict[int, Optional[str]], connection: Connection
 ) -> None:
     """Sends all (event time, arrival time) once `connection` has a message."""
-    arrivals = []
+    arrivals: list[tuple[bytes, int]] = []
 
     def consume_events(index: int, area: Optional[str]) -> None:
         query = {"follow": "true"} | ({"area": area} if area else {})

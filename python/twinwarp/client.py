@@ -47,7 +47,7 @@ def _encode_json(body: Any) -> bytes:
     return json.dumps(body, default=convert_to_nanoseconds).encode()
 
 
-def _iterate_json_lines(response: Any) -> Iterator[dict[str, Any]]:
+def _iterate_json_lines(response: Any) -> Iterator[Any]:
     try:
         for line in response:
             entry = json.loads(line)

@@ -25,7 +25,8 @@ absl::Status EventPublisher::publish_events(
 absl::Status EventPublisher::attempt_publication(
     std::span<const ReceivedEvent> events) {
   if (!session_) {
-    TWINWARP_ASSIGN_OR_RETURN(session_, open_second_connection(options_));
+    TWINWARP_ASSIGN_OR_RETURN(
+        session_, open_second_connection(options_, /*is_persistent=*/false));
   }
   for (const ReceivedEvent& event : events) {
     std::string topic = topic_prefix_ + "/" + event.type;

@@ -154,7 +154,8 @@ def test_followers_have_no_gap_and_no_repeat_through_failures(start_cluster, tmp
         cluster.wait_for_commit(end)
         expected = read_events(cluster, f"from={start}&to={end}")
         for path in paths:
-            assert wait_for_events(lambda: parse_lines(path.read_text()), end) == expected
+            events = wait_for_events(lambda: parse_lines(path.read_text()), end)
+            assert events == expected
         while parse_time((event := next(iterator))["time"]) <= end:
             iterated.append(event)
         cluster.signal_node(4, signal.SIGCONT)
