@@ -145,6 +145,11 @@ json parse_target(const std::string& text) {
   return target;
 }
 
+json parse_precision(const std::string& text) {
+  const auto [kpi, half_width] = split_argument(text, "=", "KPI=HALF_WIDTH");
+  return {{"kpi", kpi}, {"half_width", parse_value(half_width)}};
+}
+
 json create_request(const WhatIfOptions& options) {
   json request = {{"changes", json::array()}};
   if (!options.request_file.empty()) {
@@ -359,7 +364,11 @@ void add_request_options(CLI::App& group, WhatIfOptions& options) {
       "default: up to 60s before the commit point");
   add_field_option<std::uint64_t>(group, options, "seed",
                                   "Default: the cluster's seed");
-  add_field_option<std::int64_t>(group, options, "replications", "Default: 1");
+  add_field_option<std::int64_t>(group, options, "replications",
+                                 "Default: 1, or 30 with --precision");
+  add_parsed_option(group, options, "precision", parse_precision,
+                    "KPI=HALF_WIDTH, as in job_count=3: stop replicating once "
+                    "the 95% interval is that narrow");
   group.add_flag_callback(
       "--baseline", [&options] { options.fields["baseline"] = true; },
       "Pair each replication with an unchanged run");

@@ -315,8 +315,9 @@ std::string format_what_if(const json& scenario) {
   if (result.contains("extension"))
     text += fmt::format(", and beyond until {}",
                         format_text(result["extension"]["to"]));
-  text += fmt::format("; replications: {} of {}\n",
+  text += fmt::format("; replications: {} of {}{}\n",
                       result["replication_count"].dump(),
+                      request.contains("precision") ? "at most " : "",
                       request["replications"].dump());
   if (const int count = result.value("estimated_object_count", 0); count > 0)
     text += fmt::format("objects with parameters estimated from readings: {}\n",

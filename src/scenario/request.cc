@@ -86,13 +86,32 @@ absl::Status validate_label(std::string_view field, const std::string& label) {
       "{} has {} bytes; the limit is {}", field, label.size(), kMaxLabelBytes));
 }
 
+absl::Status validate_kpi(std::string_view field, const std::string& kpi) {
+  if (plant::find_name<std::size_t>(kMetricNames, kpi)) return absl::OkStatus();
+  return absl::InvalidArgumentError(
+      fmt::format("{}=\"{:.80}\" must be one of {}", field, kpi,
+                  fmt::join(kMetricNames, ", ")));
+}
+
+absl::Status validate_precision(const pb::ScenarioRequest& request) {
+  TWINWARP_RETURN_IF_ERROR(
+      validate_kpi("precision.kpi", request.precision().kpi()));
+  if (request.precision().half_width() <= 0) {
+    return absl::InvalidArgumentError(
+        fmt::format("precision.half_width={} must be positive",
+                    request.precision().half_width()));
+  }
+  if (request.replication_count() < kFirstReplicationCount) {
+    return absl::InvalidArgumentError(
+        fmt::format("replications={} must be at least {} with precision",
+                    request.replication_count(), kFirstReplicationCount));
+  }
+  return absl::OkStatus();
+}
+
 absl::Status validate_target(const plant::PlantDefinition& definition,
                              const pb::ScenarioTarget& target) {
-  if (!plant::find_name<std::size_t>(kMetricNames, target.kpi())) {
-    return absl::InvalidArgumentError(
-        fmt::format("target.kpi=\"{:.80}\" must be one of {}", target.kpi(),
-                    fmt::join(kMetricNames, ", ")));
-  }
+  TWINWARP_RETURN_IF_ERROR(validate_kpi("target.kpi", target.kpi()));
   if (!target.area().empty() && !definition.find_area(target.area())) {
     return absl::InvalidArgumentError(fmt::format(
         "target.area=\"{:.80}\" is not an area of the plant", target.area()));
@@ -169,6 +188,8 @@ absl::Status validate_request(const plant::PlantDefinition& definition,
   if (request.has_target()) {
     TWINWARP_RETURN_IF_ERROR(validate_target(definition, request.target()));
   }
+  if (request.has_precision())
+    TWINWARP_RETURN_IF_ERROR(validate_precision(request));
   if (request.worker_count() != 0 &&
       request.engine() != pb::ScenarioRequest::TIME_WARP) {
     return absl::InvalidArgumentError(fmt::format(
@@ -311,6 +332,12 @@ std::uint32_t count_runs_per_replication(const pb::ScenarioRequest& request) {
 std::uint32_t count_runs(const pb::ScenarioRequest& request) {
   return std::max(request.replication_count(), 1U) *
          count_runs_per_replication(request);
+}
+
+std::uint32_t count_initial_replications(const pb::ScenarioRequest& request) {
+  return request.has_precision()
+             ? std::min(request.replication_count(), kInitialReplicationCount)
+             : request.replication_count();
 }
 
 pb::RunSpecification specify_run(const pb::ScenarioRequest& request,

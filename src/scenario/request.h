@@ -18,6 +18,10 @@ namespace twinwarp {
 // The limits that docs/what-if.md states.
 inline constexpr Duration kMaxHorizon = plant::kWeek;
 inline constexpr std::uint32_t kMaxReplicationCount = 200;
+// These give a first interval. A precision is judged from this many on.
+inline constexpr std::uint32_t kFirstReplicationCount = 5;
+// A request with a precision starts this many before it knows their variance.
+inline constexpr std::uint32_t kInitialReplicationCount = 8;
 inline constexpr std::size_t kMaxAlternativeCount = 16;
 // The horizon without the extension, times the number of runs.
 inline constexpr Duration kMaxSimulatedDuration = 3200 * kHour;
@@ -95,6 +99,8 @@ std::string get_simulated_id(const pb::ScenarioRequest& request,
 // and by the later alternatives.
 std::uint32_t count_runs_per_replication(const pb::ScenarioRequest& request);
 std::uint32_t count_runs(const pb::ScenarioRequest& request);
+// Returns the number of replications that start regardless of any result.
+std::uint32_t count_initial_replications(const pb::ScenarioRequest& request);
 
 // Leaves the nodes empty.
 pb::RunSpecification specify_run(const pb::ScenarioRequest& request,

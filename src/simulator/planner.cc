@@ -43,9 +43,12 @@ void Planner::verify_results(const ReadingSet& history) const {
     const pb::ScenarioRequest& request = record.request();
     pb::ScenarioResult result;
     result.ParseFromString(decompress_bytes(record.result()).value_or(""));
+    const std::uint32_t replication_count =
+        request.has_precision() ? std::max(result.scenario_runs_size(), 5)
+                                : request.replication_count();
     const auto verify_runs = [&](const pb::ScenarioRequest& run_request,
                                  const auto& outcomes) {
-      for (std::uint32_t run = 0; run < request.replication_count(); ++run) {
+      for (std::uint32_t run = 0; run < replication_count; ++run) {
         const std::uint64_t expected = compute_expected_digest(
             {get_cluster().get_model(), get_checker().get_switches(), history},
             run_request, request.seed() + run);
@@ -93,6 +96,11 @@ pb::ScenarioRequest Planner::draw_request() {
   }
   previous_request_ = request;
   request.set_replication_count(1 + random.draw_index(3));
+  if (request.seed() % 8 == 0) {
+    request.set_replication_count(10);
+    request.mutable_precision()->set_kpi("job_count");
+    request.mutable_precision()->set_half_width(0.5);
+  }
   request.set_includes_baseline(!random.draw_one_in(3));
   request.set_changes(R"([{"object": "weld", "stop_for": "1s"}])");
   request.set_engine(random.draw_choice<pb::ScenarioRequest::Engine>(

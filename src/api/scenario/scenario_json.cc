@@ -23,6 +23,9 @@ using nlohmann::json;
 constexpr std::array<std::string_view, 3> kEngineNames = {"auto", "sequential",
                                                           "time_warp"};
 
+// For a request with a precision.
+constexpr std::uint32_t kDefaultMaxReplicationCount = 30;
+
 absl::Status parse_target(const json& object, pb::ScenarioTarget& target) {
   FieldParser fields(object, "target.", {"kpi", "area", "at_least", "at_most"});
   target.set_kpi(fields.parse_string("kpi").value_or(""));
@@ -31,6 +34,16 @@ absl::Status parse_target(const json& object, pb::ScenarioTarget& target) {
     target.set_at_least(*bound);
   if (const auto bound = fields.parse_number("at_most"))
     target.set_at_most(*bound);
+  return fields.get_status();
+}
+
+absl::Status parse_precision(const json& object,
+                             pb::ScenarioPrecision& precision) {
+  FieldParser fields(object, "precision.", {"kpi", "half_width"});
+  precision.set_kpi(fields.parse_string("kpi").value_or(""));
+  const auto half_width = fields.parse_number("half_width");
+  if (!half_width) fields.refuse_field("half_width", "a positive number");
+  precision.set_half_width(half_width.value_or(0));
   return fields.get_status();
 }
 
@@ -46,7 +59,7 @@ void parse_experiment(FieldParser& fields, pb::ScenarioRequest& request) {
   }
   request.set_replication_count(
       fields.parse_integer("replications", 1, kMaxReplicationCount)
-          .value_or(1));
+          .value_or(request.has_precision() ? kDefaultMaxReplicationCount : 1));
   const std::string parameters =
       fields.parse_string("parameters").value_or("estimated");
   if (parameters != "estimated" && parameters != "modeled")
@@ -109,6 +122,11 @@ json describe_request(const pb::ScenarioRequest& request) {
     description["plant_differences"].push_back(difference);
   if (!request.plant_differences().empty())
     description["plant_scenario"] = request.id();
+  if (request.has_precision()) {
+    description["precision"] = {
+        {"kpi", request.precision().kpi()},
+        {"half_width", request.precision().half_width()}};
+  }
   if (!request.has_target()) return description;
   const pb::ScenarioTarget& target = request.target();
   json& bounds = description["target"] = {{"kpi", target.kpi()}};
@@ -237,7 +255,8 @@ absl::StatusOr<pb::ScenarioRequest> parse_scenario_request(
                                   "shift",          "extension",
                                   "alternatives",   "sweep",
                                   "rank_by",        "parameters",
-                                  "plant_scenario", "plant_differences"});
+                                  "plant_scenario", "plant_differences",
+                                  "precision"});
   if (object.value("plant", json()) != nullptr)
     fields.refuse_field("plant", "the object of a plant file");
   if (fields.parse_string("plant_scenario") == "")
@@ -262,6 +281,11 @@ absl::StatusOr<pb::ScenarioRequest> parse_scenario_request(
   if (const auto shift = fields.parse_string("shift"))
     extend_shift_window(plant, overrides, simulated, *shift, request);
   TWINWARP_RETURN_IF_ERROR(resolve_clock_times(schedule, request));
+  if (const json* const precision =
+          fields.find_field("precision", &json::is_object, "an object")) {
+    TWINWARP_RETURN_IF_ERROR(
+        parse_precision(*precision, *request.mutable_precision()));
+  }
   parse_experiment(fields, request);
   parse_execution(fields, request);
   const json* target =

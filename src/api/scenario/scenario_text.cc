@@ -115,9 +115,15 @@ std::string format_question(const pb::ScenarioRequest& request) {
   std::vector<std::string> texts = format_changes(request);
   if (texts.empty()) texts.emplace_back("no changes");
   if (request.has_target()) texts.push_back(format_target(request.target()));
-  return fmt::format("{}; {} {}; replications {}", fmt::join(texts, "; "),
-                     request.has_window_start() ? "window" : "horizon",
-                     format_period(request), request.replication_count());
+  texts.push_back((request.has_window_start() ? "window " : "horizon ") +
+                  format_period(request));
+  texts.push_back(
+      request.has_precision()
+          ? fmt::format("up to {} replications, until {} is within {}",
+                        request.replication_count(), request.precision().kpi(),
+                        request.precision().half_width())
+          : fmt::format("replications {}", request.replication_count()));
+  return fmt::to_string(fmt::join(texts, "; "));
 }
 
 }  // namespace twinwarp

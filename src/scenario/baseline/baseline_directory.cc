@@ -259,7 +259,7 @@ std::optional<Time> BaselineDirectory::find_best_fork_time(
   std::size_t best_score = 1;
   for (const Time fork_time : fork_times) {
     std::size_t score = 0;
-    for (std::uint32_t index = 0; index < request.replication_count();
+    for (std::uint32_t index = 0; index < count_initial_replications(request);
          ++index) {
       const BaselineReference entry = find_entry(request, fork_time, index);
       if (entry == nullptr) continue;

@@ -63,7 +63,9 @@ BaselineMode choose_baseline_mode(const ScenarioContext& context,
            static_cast<double>(
                estimate_run_duration(context, request.horizon(), worker_count));
   };
-  const std::size_t run_count = count_runs(request);
+  const std::size_t replication_count = count_initial_replications(request);
+  const std::size_t run_count =
+      replication_count * count_runs_per_replication(request);
   const double sequential_duration = estimate_duration(run_count, 1);
   if (sequential_duration <= context.baseline_threshold)
     return BaselineMode::kUnused;
@@ -72,8 +74,7 @@ BaselineMode choose_baseline_mode(const ScenarioContext& context,
       estimate_duration(
           run_count,
           std::clamp<std::size_t>(thread_count / run_count, 1, range.maximum)));
-  const double pass_duration =
-      estimate_duration(request.replication_count(), 1);
+  const double pass_duration = estimate_duration(replication_count, 1);
   // Other requests are likely to have the default seed too.
   const bool is_recording_useful =
       request.includes_baseline() ||

@@ -42,24 +42,24 @@ void Ensemble::record_demand(const pb::ScenarioRequest& request,
     next_refresh_time_ = std::max(next_refresh_time_, now + kRefreshDeferral);
     return;
   }
+  const std::uint32_t replication_count = count_initial_replications(request);
   // A much smaller request does not justify the present size.
   if (now < demand_end_time_ &&
-      2 * request.replication_count() < demand_.replication_count()) {
+      2 * replication_count < demand_.replication_count()) {
     return;
   }
   if (now >= demand_end_time_) next_refresh_time_ = now;
   // Much smaller requests have not justified the new size.
-  const Time start_time =
-      2 * demand_.replication_count() < request.replication_count()
-          ? now
-          : std::max(demand_end_time_, now);
+  const Time start_time = 2 * demand_.replication_count() < replication_count
+                              ? now
+                              : std::max(demand_end_time_, now);
   demand_end_time_ =
       std::min(start_time + kDemandDuration, now + kMaxDemandDuration);
   demand_.set_seed(request.seed());
   demand_.set_horizon(request.horizon());
   demand_.set_extension(has_regular_samples(request) ? request.extension() : 0);
   demand_.set_sample_interval(request.sample_interval());
-  demand_.set_replication_count(request.replication_count());
+  demand_.set_replication_count(replication_count);
   if (!is_recorded) return;
   const Duration age =
       context_.twin.get_statistics().commit_point - request.fork_time();

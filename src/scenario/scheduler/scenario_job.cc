@@ -56,7 +56,9 @@ ScenarioJob::ScenarioJob(ScenarioContext& context, BaselineDirectory& baselines,
       baselines_(baselines),
       baseline_plan_(baselines, request, baseline_mode),
       start_time_(context.get_monotonic_time()),
-      stall_timeout_(kInitialStallTimeout) {
+      stall_timeout_(kInitialStallTimeout),
+      needed_run_end_(count_initial_replications(request) *
+                      count_runs_per_replication(request)) {
   for (std::uint32_t index = 0; index < count_runs(request); ++index) {
     pending_runs_.insert(index);
   }
@@ -83,6 +85,7 @@ void ScenarioJob::restore_progress(const pb::ScenarioRecord& record) {
   record_.clear_adoption_count();
   aggregated_run_count_ = record.saved_replication_count() *
                           count_runs_per_replication(get_request());
+  needed_run_end_ += aggregated_run_count_;
   pending_runs_.erase(pending_runs_.begin(),
                       pending_runs_.find(aggregated_run_count_));
   baseline_plan_.release_entries(record.saved_replication_count());
@@ -180,7 +183,8 @@ std::vector<NodeIndex> ScenarioJob::tick() {
 }
 
 bool ScenarioJob::is_in_window(std::uint32_t run_index) const {
-  return run_index < aggregated_run_count_ +
+  return run_index < std::max(needed_run_end_, recovered_run_end_) &&
+         run_index < aggregated_run_count_ +
                          std::clamp<std::size_t>(
                              context_.get_result_budget_bytes() /
                                  kUnaggregatedMemoryDivisor / max_result_bytes_,
@@ -191,6 +195,10 @@ bool ScenarioJob::is_in_window(std::uint32_t run_index) const {
 void ScenarioJob::add_result(std::uint32_t run_index, SharedResult result) {
   max_result_bytes_ = std::max(max_result_bytes_, result->size());
   results_[run_index] = std::move(result);
+}
+
+bool ScenarioJob::has_pending_runs() const {
+  return !pending_runs_.empty() && *pending_runs_.begin() < needed_run_end_;
 }
 
 bool ScenarioJob::can_start_run() const {
@@ -387,6 +395,13 @@ std::size_t ScenarioJob::count_busy_workers() const {
   return count;
 }
 
+std::size_t ScenarioJob::count_aggregated_replications() const {
+  const std::size_t ordered_count =
+      aggregated_run_count_ / count_runs_per_replication(get_request());
+  return ordered_count +
+         (get_request().has_precision() ? 0 : early_replications_.size());
+}
+
 bool ScenarioJob::is_first_replication_next() const {
   return next_run_index_ < count_runs_per_replication(get_request());
 }
@@ -523,14 +538,12 @@ ResultCollector::Replications ScenarioJob::take_complete_replications() {
 
 void ScenarioJob::submit_aggregation() {
   const Time now = context_.get_monotonic_time();
-  // Only an aggregation advances the window.
-  const bool is_window_exhausted = runs_.empty() && !pending_runs_.empty() &&
-                                   !is_in_window(*pending_runs_.begin());
-  if (is_aggregating_ ||
-      (now < next_aggregation_time_ && count_incomplete_runs() > 0 &&
-       !is_window_exhausted)) {
-    return;
-  }
+  // Only an aggregation advances the window, or ends the job.
+  const bool is_urgent =
+      (runs_.empty() &&
+       (pending_runs_.empty() || !is_in_window(*pending_runs_.begin()))) ||
+      count_aggregated_replications() < kFirstReplicationCount;
+  if (is_aggregating_ || (now < next_aggregation_time_ && !is_urgent)) return;
   ResultCollector::Replications replications = take_complete_replications();
   if (replications.empty()) return;
   record_.set_is_started(true);
@@ -584,8 +597,9 @@ void ScenarioJob::complete_aggregation(ResultCollector::Update& update) {
     context_.run_costs.record_run(profile, context_.get_monotonic_time());
   }
   if (is_finished()) return;
-  const bool is_complete = aggregated_run_count_ == count_runs(get_request());
-  if (is_complete) inherited_request_.reset();
+  needed_run_end_ =
+      update.replication_end * count_runs_per_replication(get_request());
+  if (update.is_complete) inherited_request_.reset();
   if (!inherited_request_) {
     result_.swap(*update.record.mutable_result());
     area_series_.swap(*update.record.mutable_area_series());
@@ -597,7 +611,7 @@ void ScenarioJob::complete_aggregation(ResultCollector::Update& update) {
   record_.set_progress(std::max(
       record_.progress(),
       static_cast<double>(aggregated_run_count_) / count_runs(get_request())));
-  if (is_complete) {
+  if (update.is_complete) {
     // The request then states the extension that reproduces the result.
     if (update.is_settled && get_request().has_settling())
       record_.mutable_request()->mutable_settling()->clear_is_extensible();

@@ -54,7 +54,8 @@ class ScenarioJob {
   // Returns the suspected node of each attempt that has failed.
   std::vector<NodeIndex> tick();
 
-  bool has_pending_runs() const { return !pending_runs_.empty(); }
+  // Ignores those that a precision will probably not need.
+  bool has_pending_runs() const;
   bool can_start_run() const;
   // Starts the first run or recording that the baseline plan can place on an
   // idle node of `pool`. After kNeedsNodes, the caller may call start_run.
@@ -106,6 +107,8 @@ class ScenarioJob {
   // Does nothing if the job is finished.
   void finish_job(pb::ScenarioRecord::State state, std::string error = {});
   void abort_runs_from(std::uint32_t first_run_index);
+  // With a precision, only those before the first missing one.
+  std::size_t count_aggregated_replications() const;
   bool is_in_window(std::uint32_t run_index) const;
   // Starts a backup if the run is in progress.
   void launch_run(std::uint32_t run_index, const std::vector<NodeIndex>& nodes,
@@ -171,6 +174,8 @@ class ScenarioJob {
   Duration stall_timeout_;
   // Of the largest result of a run so far.
   std::size_t max_result_bytes_ = 1;
+  // No run from this index on starts yet; see ResultCollector::Update.
+  std::uint32_t needed_run_end_;
   // The collector has the runs before this index, and early_replications_.
   std::uint32_t aggregated_run_count_ = 0;
   std::set<std::uint32_t> early_replications_;

@@ -319,6 +319,23 @@ bool ResultAggregator::is_settled() const {
                              &ResultAggregator::is_settled);
 }
 
+double ResultAggregator::compute_precision_ratio() const {
+  const pb::ScenarioPrecision& precision = request_.precision();
+  const View view =
+      request_.includes_baseline() ? kDifferenceView : kScenarioView;
+  double ratio = 0;
+  for (const std::size_t period : {std::size_t{0}, period_count_ - 1}) {
+    const MeanEstimator& estimator =
+        rows_[get_row_index(0, period)]
+            .metrics[view][get_metric_index(precision.kpi())];
+    ratio = std::max(ratio, estimator.compute_half_width().value_or(INFINITY) /
+                                precision.half_width());
+  }
+  for (const ResultAggregator& alternative : later_alternatives_)
+    ratio = std::max(ratio, alternative.compute_precision_ratio());
+  return ratio;
+}
+
 void ResultAggregator::encode_result(pb::ScenarioRecord& record,
                                      bool includes_state) const {
   pb::ScenarioResult result = encode_totals();

@@ -39,6 +39,10 @@ class ResultAggregator {
   // Whether each alternative has settled. Requires a replication.
   bool is_settled() const;
 
+  // Returns the widest interval that request.precision covers, relative to its
+  // half width. Infinite if one is undefined.
+  double compute_precision_ratio() const;
+
   // Continues from a record that was encoded with its state. Must be the first
   // call.
   void restore_state(const pb::ScenarioRecord& record);

@@ -1,9 +1,17 @@
 #include "scenario/statistics/result_collector.h"
 
+#include <algorithm>
+#include <cmath>
+
 #include "rpc/message_codec.h"
+#include "scenario/request.h"
 
 namespace twinwarp {
 namespace {
+
+// A few samples often underestimate the variance, and each further round of
+// replications takes as long as a run.
+constexpr std::uint32_t kSpareReplicationCount = 2;
 
 std::vector<pb::RunResult> parse_run_results(
     const ResultCollector::RunResults& results) {
@@ -31,13 +39,14 @@ ResultCollector::Update ResultCollector::add_replications(
       add_run_counters(run, run.profile().round_count(), counters);
       update.profiles.push_back(run.profile());
     }
-    add_replication(replication, results, runs);
+    if (!is_complete()) add_replication(replication, results, runs);
   }
   const ResultAggregator& aggregator = provisional_ ? *provisional_ : *ordered_;
   aggregator.encode_result(update.record, /*includes_state=*/false);
   update.is_settled = aggregator.is_settled();
-  if (saves_progress && ordered_count_ > saved_count_ &&
-      ordered_count_ < initial_record_.request().replication_count()) {
+  update.is_complete = is_complete();
+  update.replication_end = predict_replication_count();
+  if (saves_progress && ordered_count_ > saved_count_ && !update.is_complete) {
     saved_count_ = ordered_count_;
     pb::ScenarioRecord& saved = update.saved_record.emplace();
     saved.set_saved_replication_count(saved_count_);
@@ -46,23 +55,52 @@ ResultCollector::Update ResultCollector::add_replications(
   return update;
 }
 
+bool ResultCollector::is_complete() const {
+  const pb::ScenarioRequest& request = initial_record_.request();
+  return ordered_count_ == request.replication_count() ||
+         (request.has_precision() && ordered_count_ >= kFirstReplicationCount &&
+          ordered_->compute_precision_ratio() <= 1);
+}
+
+std::uint32_t ResultCollector::predict_replication_count() const {
+  const pb::ScenarioRequest& request = initial_record_.request();
+  if (!request.has_precision() || ordered_count_ < kFirstReplicationCount)
+    return count_initial_replications(request);
+  // An interval narrows with the square root of the count.
+  const double ratio = ordered_->compute_precision_ratio();
+  return static_cast<std::uint32_t>(std::min<double>(
+      std::ceil(ordered_count_ * ratio * ratio) + kSpareReplicationCount,
+      request.replication_count()));
+}
+
 void ResultCollector::add_replication(std::uint32_t replication,
                                       const RunResults& results,
                                       const std::vector<pb::RunResult>& runs) {
   TWINWARP_CHECK(replication >= ordered_count_ &&
                  !early_replications_.contains(replication));
-  if (provisional_ == nullptr && replication > ordered_count_)
-    provisional_ = std::make_unique<ResultAggregator>(*ordered_);
-  if (provisional_ != nullptr) provisional_->add_replication(replication, runs);
+  const pb::ScenarioRequest& request = initial_record_.request();
+  const std::uint32_t needed_count = request.has_precision()
+                                         ? kFirstReplicationCount
+                                         : request.replication_count();
+  if (replication < needed_count) {
+    if (provisional_ == nullptr && replication > ordered_count_)
+      provisional_ = std::make_unique<ResultAggregator>(*ordered_);
+    if (provisional_ != nullptr)
+      provisional_->add_replication(replication, runs);
+  }
   if (replication == ordered_count_) {
     ordered_->add_replication(ordered_count_++, runs);
   } else {
     early_replications_[replication] = results;
   }
-  while (const auto next = early_replications_.extract(ordered_count_))
+  while (early_replications_.contains(ordered_count_) && !is_complete()) {
+    const auto next = early_replications_.extract(ordered_count_);
     ordered_->add_replication(ordered_count_++,
                               parse_run_results(next.mapped()));
-  if (early_replications_.empty()) provisional_.reset();
+  }
+  if (early_replications_.lower_bound(needed_count) ==
+      early_replications_.begin())
+    provisional_.reset();
 }
 
 }  // namespace twinwarp

@@ -24,8 +24,8 @@ void add_run_counters(const auto& source, std::uint64_t round_count,
 }
 
 // Aggregates replications in any order. Each counts in the result at once, yet
-// the result of all is that of their increasing order. Runs on an executor
-// thread.
+// the result of all is that of their increasing order. With a precision, one
+// counts only once it is known to be needed. Runs on an executor thread.
 class ResultCollector {
  public:
   // The serialized pb::RunResult messages of each replication.
@@ -40,6 +40,10 @@ class ResultCollector {
     std::optional<pb::ScenarioRecord> saved_record;
     std::vector<pb::RunProfile> profiles;
     bool is_settled = false;
+    // Whether the result is final.
+    bool is_complete = false;
+    // The replications before this index will probably be needed.
+    std::uint32_t replication_end = 0;
   };
 
   explicit ResultCollector(pb::ScenarioRecord saved_record)
@@ -52,6 +56,8 @@ class ResultCollector {
                           bool saves_progress);
 
  private:
+  bool is_complete() const;
+  std::uint32_t predict_replication_count() const;
   // `runs` are the parsed `results`.
   void add_replication(std::uint32_t replication, const RunResults& results,
                        const std::vector<pb::RunResult>& runs);
@@ -63,7 +69,7 @@ class ResultCollector {
   std::uint32_t saved_count_;
   // Parsed, they would take several times the memory.
   Replications early_replications_;
-  // Also has early_replications_; null while there are none.
+  // Also has those of early_replications_ that count; null while none does.
   std::unique_ptr<ResultAggregator> provisional_;
 };
 

@@ -111,7 +111,8 @@ def read_export(browser, pattern):
 
 def test_result_states_the_target_and_the_interval_of_its_chance(browser):
     browser.enter_text(TARGET_FIELD, HOSTILE_NAME)
-    enter_fields(browser, horizon="10 min", target="1500", value="5 minutes\n")
+    enter_fields(browser, horizon="10 min", target="1500", replications="10")
+    enter_fields(browser, value="5 minutes\n")
     browser.wait_for_text(STATUS, "done")
     text = browser.wait_for_text(".tiles", "Against baseline -1,000")
     assert text.startswith("Jobs, whole plant 1,000 to 1,000 P10 to P90")
@@ -126,6 +127,13 @@ def test_result_states_the_target_and_the_interval_of_its_chance(browser):
         f"{HOSTILE_NAME}, stop for 5m; target job_count at least 1500; "
         "horizon 10m; replications 10"
     )
+
+
+def test_default_form_stops_at_its_precision(browser):
+    browser.enter_text(TARGET_FIELD, HOSTILE_NAME)
+    enter_fields(browser, horizon="10 min", value="5 minutes\n")
+    browser.wait_for_text(STATUS, "done")
+    assert "partial" not in browser.wait_for_text(RESULT, "5 of 30 replications")
 
 
 def test_uncertain_departure_is_shown_with_its_probability(start_cluster, browser):
@@ -173,7 +181,7 @@ def test_named_alternatives_for_a_shift_with_a_clock_time(example_cluster, brows
 
 def test_cancelled_what_if_and_its_export_are_marked_partial(browser):
     browser.click_control("Remove")
-    enter_fields(browser, horizon="16h", replications="200\n")
+    enter_fields(browser, horizon="16h", precision="", replications="200\n")
     browser.wait_for_text(RESULT, "of 200 replications")
     browser.click_control("Cancel")
     browser.wait_for_text(STATUS, "cancelled")

@@ -30,7 +30,8 @@ export const EMPTY_CHANGE = {
 const DEFAULT_SETTINGS = {
   name: "",
   horizon: "8h",
-  replications: "10",
+  replications: "30",
+  precision: "3",
   parameters: "estimated",
   target: "",
 };
@@ -41,6 +42,11 @@ export type Settings = typeof DEFAULT_SETTINGS;
 /** The text of the what-if form, as the user typed it. */
 export interface FormFields extends Settings {
   changes: ChangeFields[];
+}
+
+/** A precision needs five replications, and a target's probability needs all. */
+export function allowsPrecision({ replications, target }: Settings): boolean {
+  return Number(replications) >= 5 && target.trim() === "";
 }
 
 /** Returns `defaults` with the strings that `source` has under the same keys. */

@@ -21,6 +21,7 @@ import type { NameIndex } from "../plant/names";
 import type { PlantGeometry } from "../plant/plant_geometry";
 import { ChangeEditor } from "./change_editor";
 import {
+  allowsPrecision,
   type ChangeFields,
   EMPTY_CHANGE,
   type FormFields,
@@ -175,6 +176,12 @@ export function ScenarioForm(props: {
             {...bindField("target", "Target, in jobs")}
             placeholder="optional"
           />
+          {allowsPrecision(fields) && (
+            <TextField
+              {...bindField("precision", "Stop within ± jobs")}
+              placeholder="never"
+            />
+          )}
         </div>
         <SelectField
           {...bindField("parameters", "Cycle times, failures and rework")}

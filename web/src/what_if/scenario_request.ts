@@ -1,6 +1,10 @@
 import type { Change } from "../data/types";
 import type { NameIndex } from "../plant/names";
-import type { ChangeFields, FormFields } from "./form_fields";
+import {
+  allowsPrecision,
+  type ChangeFields,
+  type FormFields,
+} from "./form_fields";
 
 /** Messages by field: "horizon", or "0.value" for a field of a change. */
 export type FieldErrors = Record<string, string>;
@@ -20,7 +24,8 @@ const OFFSET_WINDOW =
   /^(.*?T[\d:.]+(?:Z|[+-]\d\d:\d\d))\s*(?:[-–/]|to)\s*(.+)$/;
 const CHANGE_ERROR =
   /^(?:alternatives\[(\d+)\]\.)?changes\[(\d+)\]\.(\w+)(?:[^=:]*=.*?["\d}])?: (.*)/s;
-const SETTING_ERROR = /^(name|horizon|window|shift|replications|target)\b/;
+const SETTING_ERROR =
+  /^(name|horizon|window|shift|replications|precision|target)\b/;
 const FORM_FIELD_NAMES: Record<string, string> = {
   object: "target",
   area: "target",
@@ -88,6 +93,7 @@ export class RequestBuilder {
       name: fields.name,
       ...period,
       replications: this.readCount("replications", fields.replications),
+      precision: this.readPrecision(fields),
       parameters: fields.parameters === "modeled" ? "modeled" : undefined,
       baseline: fields.changes.length > 0,
       changes: this.commonChanges,
@@ -234,6 +240,14 @@ export class RequestBuilder {
         : `Enter ${DURATION_ADVICE}.`;
     }
     return duration;
+  }
+
+  private readPrecision(fields: FormFields): object | undefined {
+    const text = fields.precision.trim();
+    if (!text || !allowsPrecision(fields)) return undefined;
+    if (!NUMBER.test(text) || Number(text) === 0)
+      this.errors.precision = "Enter a positive number, or nothing.";
+    return { kpi: "job_count", half_width: Number(text) };
   }
 
   private readCount(field: string, text: string): number {

@@ -58,6 +58,7 @@ function ScopeDetails(props: {
 function ResultLabel(props: {
   result: ScenarioResult;
   requestedCount?: number;
+  isDone: boolean;
 }): VNode {
   const { from, to, replication_count: count } = props.result;
   const { requestedCount = count } = props;
@@ -65,7 +66,9 @@ function ResultLabel(props: {
   return (
     <p class="consistency">
       <b class="badge speculative">speculative</b>
-      {count < requestedCount && <b class="badge warning">partial</b>}
+      {count < requestedCount && !props.isDone && (
+        <b class="badge warning">partial</b>
+      )}
       {formatTimeRange(from, to)}; {count} of {requestedCount} replications
       {estimatedCount > 0 &&
         `; objects with estimated parameters: ${estimatedCount}`}
@@ -79,7 +82,7 @@ export function ResultCards<T extends ResultSource>(props: {
   options: ResourceOptions<T>;
   resource: Resource<T>;
 }): VNode | null {
-  const { result, request } = props.resource.data ?? {};
+  const { result, request, status } = props.resource.data ?? {};
   const { area: requestedArea = "" } = useLocation().parameters;
   const area = Object.hasOwn(result?.areas ?? {}, requestedArea)
     ? requestedArea
@@ -99,6 +102,7 @@ export function ResultCards<T extends ResultSource>(props: {
             <ResultLabel
               result={result}
               requestedCount={request?.replications}
+              isDone={status === "done"}
             />
             {request && <EarlyChangeNotice request={request} result={result} />}
             <UndeterminedList answer={props.resource.data} />
