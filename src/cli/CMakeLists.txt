@@ -11,3 +11,8 @@ twinwarp_add_layer(cli DEPENDS
 )
 add_executable(twinwarp twinwarp_main.cc)
 target_link_libraries(twinwarp PRIVATE twinwarp_cli)
+
+if(TWINWARP_BUILD_TESTS)
+  add_executable(twinwarp_next twinwarp_main.cc next_wire_version_main.cc)
+  target_link_libraries(twinwarp_next PRIVATE twinwarp_cli)
+endif()

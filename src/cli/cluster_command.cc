@@ -6,6 +6,7 @@
 #include "cli/client_options.h"
 #include "cli/command.h"
 #include "node/cluster_operations.h"
+#include "node/cluster_upgrade.h"
 #include "node/local_cluster.h"
 
 namespace twinwarp {
@@ -304,6 +305,16 @@ void add_remote_commands(CLI::App& group, const SharedOptions& options) {
             declare_nodes_lost(client, *lost_nodes, options->get_timeout()));
         options->print_completion();
       });
+
+  CLI::App& upgrade = add_command(
+      group, *options, "upgrade",
+      "Switch all nodes to the program that is now installed at their paths");
+  upgrade.callback([options, client_options = create_client_options(upgrade)] {
+    const json result =
+        get_or_throw(upgrade_cluster(*client_options, options->get_timeout()));
+    if (options->is_json) return fmt::print("{}\n", result.dump());
+    fmt::print("the cluster runs {}\n", result.at("program").dump());
+  });
 
   CLI::App& wait = add_command(group, *options, "wait",
                                "Wait until another node may be stopped");

@@ -2,6 +2,8 @@
 set_property(SOURCE node_incarnation.cc node_process.cc operator_routes.cc
                     restore.cc
              PROPERTY UNITY_GROUP protocol)
+# See wire_version.h.
+set_property(SOURCE wire_version.cc PROPERTY SKIP_UNITY_BUILD_INCLUSION ON)
 twinwarp_add_layer(node DEPENDS
   twinwarp_api twinwarp_client twinwarp_plant twinwarp_scenario twinwarp_twin
   nlohmann_json::nlohmann_json OpenSSL::Crypto)

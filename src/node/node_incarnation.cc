@@ -13,6 +13,7 @@
 #include "node/credentials.h"
 #include "node/genesis.h"
 #include "node/secrets.h"
+#include "node/wire_version.h"
 #include "placement/zones.h"
 #include "plant/model/plant_model.h"
 
@@ -36,12 +37,14 @@ void run_in_background(WorkerPool& pool, std::function<void()> work,
 
 NodeIncarnation::NodeIncarnation(const ClusterConfig& config, NodeIndex index,
                                  boost::asio::io_context& io_context,
-                                 const Clock& clock, ApiServer& api_server)
+                                 const Clock& clock, ApiServer& api_server,
+                                 ProgramSwitch& program_switch)
     : config_(config),
       index_(index),
       io_context_(io_context),
       clock_(clock),
       api_server_(api_server),
+      program_switch_(program_switch),
       incarnation_(generate_random_id()),
       executor_(config.scenario_thread_count),
       completion_descriptor_(io_context,
@@ -54,9 +57,12 @@ TcpNetworkOptions NodeIncarnation::get_network_options() const {
   TcpNetworkOptions options{
       .index = index_,
       .listen_host = config_.nodes[index_].listen_host,
-      .format_version = kWireVersion,
+      .format_version = get_wire_version(),
       .model_version = plant::kModelVersion,
       .token = config_.cluster_token,
+      .upgrade_id = program_switch_.get_upgrade_id(),
+      .on_upgrade_id =
+          std::bind_front(&ProgramSwitch::switch_program, &program_switch_),
       .queue_limit_bytes = config_.memory_budget_bytes / 4};
   for (const NodeConfig& node : config_.nodes) {
     options.addresses.push_back(format_host_port(node.address));

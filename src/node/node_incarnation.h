@@ -10,6 +10,7 @@
 #include "base/lifetime.h"
 #include "late_archive/late_archive.h"
 #include "node/cluster_config.h"
+#include "node/program_switch.h"
 #include "scenario/scenario_service.h"
 #include "scenario/thread_executor.h"
 #include "storage/disk_storage.h"
@@ -26,7 +27,7 @@ class NodeIncarnation {
   // The arguments must outlive this object.
   NodeIncarnation(const ClusterConfig& config, NodeIndex index,
                   boost::asio::io_context& io_context, const Clock& clock,
-                  ApiServer& api_server);
+                  ApiServer& api_server, ProgramSwitch& program_switch);
   ~NodeIncarnation();
 
   // Fails with kDataLoss if the next attempt has damage to salvage, with
@@ -56,6 +57,7 @@ class NodeIncarnation {
   boost::asio::io_context& io_context_;
   const Clock& clock_;
   ApiServer& api_server_;
+  ProgramSwitch& program_switch_;
   const std::uint64_t incarnation_;
   const Lifetime lifetime_;
   bool is_declared_lost_ = false;

@@ -14,6 +14,7 @@
 #include "node/resource_metrics.h"
 #include "node/secrets.h"
 #include "node/task_timer.h"
+#include "node/upgrade_routes.h"
 #include "replication/disk_health.h"
 
 namespace twinwarp {
@@ -27,9 +28,11 @@ constexpr int kDataLockTimeoutMs = 3000;
 
 class NodeProcess {
  public:
-  NodeProcess(const ClusterConfig& config, NodeIndex index)
+  NodeProcess(const ClusterConfig& config, NodeIndex index,
+              ProgramSwitch& program_switch)
       : config_(config),
         index_(index),
+        program_switch_(program_switch),
         data_directory_(config.nodes[index].data_directory),
         signals_(io_context_, SIGTERM, SIGINT, SIGHUP),
         api_server_(get_api_options(), io_context_, clock_) {}
@@ -49,6 +52,11 @@ class NodeProcess {
     add_operator_routes(
         api_server_.get_router(), index_, create_zone_map(config_.list_zones()),
         [this] { return incarnation_ ? &incarnation_->get_twin() : nullptr; });
+    add_upgrade_routes(
+        api_server_.get_router(), io_context_, program_switch_, [this] {
+          return incarnation_ ? incarnation_->get_twin().get_service()
+                              : nullptr;
+        });
     api_server_.add_metric_source(
         [this](MetricWriter& writer) { add_metrics(writer); });
     TWINWARP_RETURN_IF_ERROR(api_server_.start());
@@ -117,7 +125,8 @@ class NodeProcess {
 
   // Returns OK when the process is stopping or its disk is declared lost.
   absl::Status run_incarnation() {
-    incarnation_.emplace(config_, index_, io_context_, clock_, api_server_);
+    incarnation_.emplace(config_, index_, io_context_, clock_, api_server_,
+                         program_switch_);
     TWINWARP_RETURN_IF_ERROR(incarnation_->start(earlier_layout_));
     // Damage that an earlier incarnation found has been counted.
     if (incarnation_->is_salvaged() && !has_found_damage_)
@@ -220,6 +229,7 @@ class NodeProcess {
 
   const ClusterConfig& config_;
   const NodeIndex index_;
+  ProgramSwitch& program_switch_;
   const std::filesystem::path data_directory_;
   const SystemClock clock_;
   TaskTimer task_timer_{clock_};
@@ -251,13 +261,14 @@ void raise_open_file_limit() {
 
 }  // namespace
 
-absl::Status run_node(const ClusterConfig& config, NodeIndex index) {
+absl::Status run_node(const ClusterConfig& config, NodeIndex index,
+                      ProgramSwitch& program_switch) {
   TWINWARP_RETURN_IF_ERROR(check_node_index(config, index));
   raise_open_file_limit();
   // The failing system call reports these conditions.
   std::signal(SIGPIPE, SIG_IGN);
   std::signal(SIGXFSZ, SIG_IGN);
-  return NodeProcess(config, index).run();
+  return NodeProcess(config, index, program_switch).run();
 }
 
 }  // namespace twinwarp

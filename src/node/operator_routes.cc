@@ -7,6 +7,7 @@
 #include "cluster/settings.h"
 #include "http/request_parsing.h"
 #include "node/cluster_config.h"
+#include "node/program_check.h"
 #include "plant/model/plant_model.h"
 
 namespace twinwarp {
@@ -28,13 +29,8 @@ StatusCallback respond_with_status(
 }
 
 nlohmann::json describe_node(NodeIndex index, const TwinService* service) {
-  nlohmann::json node = {{"index", index},
-                         {"version", TWINWARP_VERSION},
-                         {"format_version", kFormatVersion},
-                         {"wire_version", kWireVersion},
-                         {"model_version", plant::kModelVersion},
-                         {"cluster_id", nullptr},
-                         {"ready", false}};
+  nlohmann::json node = describe_program();
+  node.update({{"index", index}, {"cluster_id", nullptr}, {"ready", false}});
   if (service != nullptr) {
     node["cluster_id"] =
         fmt::format("{:016x}", service->get_genesis().cluster_id());

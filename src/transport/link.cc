@@ -47,6 +47,7 @@ void Link::connect_to_peer() {
   pb::LinkHello hello;
   hello.set_format_version(options.format_version);
   hello.set_model_version(options.model_version);
+  hello.set_upgrade_id(options.upgrade_id);
   hello.set_token(options.token);
   hello.set_sender(options.index);
   hello.set_receiver(peer_);

@@ -95,6 +95,7 @@ void LinkListener::handle_frame(Connection& connection,
       hello.ParseFromArray(frame.data(), static_cast<int>(frame.size()))
           ? validate_hello(hello, context_.options)
           : absl::InvalidArgumentError("the first frame is not a hello");
+  context_.options.on_upgrade_id(hello.upgrade_id());
   pb::LinkReply reply;
   if (const DiskOwners& owners = context_.disk_owners;
       status.ok() &&

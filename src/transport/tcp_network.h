@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
@@ -33,6 +34,10 @@ struct TcpNetworkOptions {
   std::uint32_t format_version = 1;
   std::uint32_t model_version = 0;
   std::string token;
+  // Of the upgrade that has started this program, or 0. Each peer passes it to
+  // its `on_upgrade_id`, also if it refuses this node.
+  std::uint64_t upgrade_id = 0;
+  std::function<void(std::uint64_t)> on_upgrade_id = [](std::uint64_t) {};
   // Enables mutual TLS: a peer needs a certificate from the same authority.
   std::optional<TlsFiles> tls;
   // For all outgoing queues together; past it, the longest queue's link fails.

@@ -1,0 +1,169 @@
+#include "node/cluster_upgrade.h"
+
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include <future>
+#include <map>
+#include <nlohmann/json.hpp>
+
+#include "base/system_clock.h"
+#include "node/cluster_operations.h"
+#include "node/secrets.h"
+
+namespace twinwarp {
+namespace {
+
+using nlohmann::json;
+using NodeAnswers = std::map<NodeIndex, absl::StatusOr<json>>;
+
+constexpr Duration kUpgradeRequestTimeout = kSecond;
+// How long the cluster waits for a machine that has failed during the switch.
+constexpr Duration kAbsenceTimeout = 10 * kSecond;
+
+class ClusterUpgrade {
+ public:
+  ClusterUpgrade(ClientOptions options, Duration timeout)
+      : options_(std::move(options)), timeout_(timeout) {}
+
+  absl::StatusOr<json> run_upgrade() {
+    TWINWARP_RETURN_IF_ERROR(discover_nodes());
+    spdlog::info("checking the installed program on {} nodes", urls_.size());
+    const absl::StatusOr<json> program = check_programs();
+    if (!program.ok()) {
+      return absl::FailedPreconditionError(fmt::format(
+          "no node was changed: {}", std::string(program.status().message())));
+    }
+    HttpClient client(options_);
+    TWINWARP_RETURN_IF_ERROR(wait_for_full_redundancy(client, timeout_));
+    spdlog::info("switching to {}", program->dump());
+    TWINWARP_RETURN_IF_ERROR(
+        retry_until_available([this] { return advance_switch(); }, timeout_));
+    return json{{"program", *program}, {"lost_nodes", lost_nodes_}};
+  }
+
+ private:
+  absl::Status discover_nodes() {
+    TWINWARP_ASSIGN_OR_RETURN(
+        const json status,
+        HttpClient(options_).request_json("GET", "/v1/status"));
+    for (const json& node : status.at("nodes")) {
+      if (node.at("drained") != true || node.at("state") != "evicted")
+        urls_[node.at("index")] = node.at("url");
+    }
+    return absl::OkStatus();
+  }
+
+  HttpClient create_client(NodeIndex node, Duration timeout) const {
+    return HttpClient(
+        {urls_.at(node), options_.token, options_.ca_file, timeout});
+  }
+
+  NodeAnswers send_to_all_nodes(const char* method, Duration timeout) const {
+    std::map<NodeIndex, std::future<absl::StatusOr<json>>> requests;
+    for (const auto& entry : urls_) {
+      requests[entry.first] = std::async(std::launch::async, [=, this] {
+        return create_client(entry.first, timeout)
+            .request_json(method, target_);
+      });
+    }
+    NodeAnswers answers;
+    for (auto& [node, request] : requests) answers[node] = request.get();
+    return answers;
+  }
+
+  absl::StatusOr<json> check_programs() const {
+    const NodeAnswers programs = send_to_all_nodes("PUT", timeout_);
+    const auto& [first_node, first_program] = *programs.begin();
+    for (const auto& [node, program] : programs) {
+      if (!program.ok()) {
+        return absl::FailedPreconditionError(fmt::format(
+            "node {}: {}", node, std::string(program.status().message())));
+      }
+      if (*program != *first_program) {
+        return absl::FailedPreconditionError(
+            fmt::format("node {} has installed {}, and node {} {}", first_node,
+                        first_program->dump(), node, program->dump()));
+      }
+    }
+    const NodeAnswers states = send_to_all_nodes("GET", timeout_);
+    if (std::ranges::all_of(states, [](const auto& entry) {
+          return entry.second.ok() &&
+                 entry.second->at("runs_installed_program");
+        })) {
+      return absl::FailedPreconditionError(
+          "every node already runs the program that is installed at its path");
+    }
+    return first_program;
+  }
+
+  // Returns kUnavailable until the cluster commits on the new program. A node
+  // that misses its request switches when one that has switched connects.
+  absl::Status advance_switch() {
+    send_to_all_nodes("POST", kUpgradeRequestTimeout);
+    std::vector<NodeIndex> switched_nodes;
+    std::vector<NodeIndex> absent_nodes;
+    for (const auto& [node, state] :
+         send_to_all_nodes("GET", kUpgradeRequestTimeout)) {
+      if (!state.ok()) {
+        absent_nodes.push_back(node);
+      } else if (state->at("has_switched") == true) {
+        switched_nodes.push_back(node);
+      } else if (state->at("runs_installed_program") != true) {
+        return absl::UnavailableError(
+            fmt::format("node {} runs the earlier program; see its log", node));
+      }
+    }
+    if (switched_nodes.empty())
+      return absl::UnavailableError("no node has started the new program");
+    HttpClient client = create_client(switched_nodes[0], timeout_);
+    if (wait_for_commit_advance(client, kSecond).ok()) return absl::OkStatus();
+    TWINWARP_RETURN_IF_ERROR(
+        declare_absent_nodes_lost(client, absent_nodes, switched_nodes.size()));
+    return absl::UnavailableError("the commit point does not advance");
+  }
+
+  // A cold start awaits every disk, because any two may be old. That of a
+  // process that has switched is not, so the cluster can do without two others.
+  absl::Status declare_absent_nodes_lost(
+      HttpClient& client, const std::vector<NodeIndex>& absent_nodes,
+      std::size_t switched_count) {
+    TWINWARP_ASSIGN_OR_RETURN(const json status,
+                              client.request_json("GET", "/v1/status"));
+    std::vector<NodeIndex> nodes;
+    for (const NodeIndex node : status.at("awaited_nodes")) {
+      if (std::ranges::count(absent_nodes, node) > 0) nodes.push_back(node);
+    }
+    const Time now = SystemClock().get_monotonic_time();
+    if (nodes != awaited_nodes_) absence_time_ = now;
+    awaited_nodes_ = nodes;
+    if (nodes.empty() || now < absence_time_ + kAbsenceTimeout ||
+        urls_.size() - switched_count > kMaxFaultCount) {
+      return absl::OkStatus();
+    }
+    spdlog::warn("declaring the absent nodes [{}] lost",
+                 fmt::join(nodes, ", "));
+    TWINWARP_RETURN_IF_ERROR(declare_nodes_lost(client, nodes, timeout_));
+    lost_nodes_.insert(nodes.begin(), nodes.end());
+    return absl::OkStatus();
+  }
+
+  const ClientOptions options_;
+  const Duration timeout_;
+  const std::string target_ =
+      fmt::format("/v1/node/upgrade?id={}", generate_random_id());
+  std::map<NodeIndex, std::string> urls_;
+  // Absent and awaited since the monotonic absence_time_.
+  std::vector<NodeIndex> awaited_nodes_;
+  Time absence_time_ = 0;
+  std::set<NodeIndex> lost_nodes_;
+};
+
+}  // namespace
+
+absl::StatusOr<json> upgrade_cluster(const ClientOptions& options,
+                                     Duration timeout) {
+  return ClusterUpgrade(options, timeout).run_upgrade();
+}
+
+}  // namespace twinwarp

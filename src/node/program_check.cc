@@ -1,0 +1,44 @@
+#include "node/program_check.h"
+
+#include <nlohmann/json.hpp>
+
+#include "cluster/version_history.h"
+#include "formats/series/tag_map.h"
+#include "model/live_plant.h"
+#include "node/certificates.h"
+#include "node/credentials.h"
+#include "node/wire_version.h"
+#include "plant/model/plant_model.h"
+
+namespace twinwarp {
+
+nlohmann::json describe_program() {
+  return {{"version", TWINWARP_VERSION},
+          {"format_version", kFormatVersion},
+          {"wire_version", get_wire_version()},
+          {"model_version", plant::kModelVersion}};
+}
+
+absl::Status check_program(const ClusterConfig& config, NodeIndex index,
+                           std::string_view genesis) {
+  TWINWARP_RETURN_IF_ERROR(check_node_index(config, index));
+  if (const auto& directory = config.credentials_directory) {
+    TWINWARP_RETURN_IF_ERROR(load_token_roles(*directory).status());
+    const TlsFiles files = get_tls_files(*directory, index);
+    for (const auto& certificate : {files.authority, files.certificate})
+      TWINWARP_RETURN_IF_ERROR(check_certificate_expiry(certificate).status());
+  }
+  if (!config.tag_map_file.empty())
+    TWINWARP_RETURN_IF_ERROR(load_tag_map(config.tag_map_file).status());
+  pb::Genesis cluster;
+  if (!cluster.ParseFromArray(genesis.data(), static_cast<int>(genesis.size())))
+    return absl::InvalidArgumentError("standard input is not a genesis");
+  TWINWARP_RETURN_IF_ERROR(
+      check_format_version("the cluster", cluster.format_version()));
+  TWINWARP_RETURN_IF_ERROR(check_model_support(cluster, plant::kModelVersion));
+  return load_live_plant(
+             create_model_source(cluster, get_newest_revision_id(cluster)))
+      .status();
+}
+
+}  // namespace twinwarp

@@ -1,0 +1,112 @@
+"""`twinwarp cluster upgrade`, to a program with another wire version."""
+
+import json
+import shutil
+import signal
+import time
+
+import pytest
+
+from harness.client import Endpoints
+from harness.feed import run_feed
+from local_cluster import BINARY, run_twinwarp, wait_until
+
+NEXT_BINARY = BINARY.with_name("twinwarp_next")
+
+
+class Installation:
+    """A cluster whose nodes have started from the path `program`."""
+
+    def __init__(self, cluster, program):
+        self.cluster, self.program = cluster, program
+        cluster.stop()
+        shutil.copy(BINARY, program)
+        run_twinwarp("cluster", "up", "--data-dir", cluster.directory, binary=program)
+        self.first_version = self.get_wire_version(0)
+
+    def install_program(self, failing_arguments="none"):
+        """The new program fails if its arguments end with `failing_arguments`."""
+        self.program.unlink()
+        self.program.write_text(
+            f'#!/bin/sh\ncase "$*" in *"{failing_arguments}") echo broken >&2; exit 1;;'
+            f'\nesac\nexec {NEXT_BINARY} "$@"\n'
+        )
+        self.program.chmod(0o755)
+
+    def run_upgrade(self):
+        return run_twinwarp(
+            "cluster", "upgrade", "--url", self.cluster.url, "--json", check=False
+        )
+
+    def get_wire_version(self, node):
+        return self.cluster.get_json("/v1/node", node)["wire_version"]
+
+    def list_upgraded_nodes(self, nodes=range(5)):
+        return [x for x in nodes if self.get_wire_version(x) > self.first_version]
+
+    def start_node(self, node):
+        run_twinwarp(
+            *("cluster", "start-node", "--data-dir", self.cluster.directory),
+            *("--node", node),
+            binary=NEXT_BINARY,
+        )
+
+    def verify_history(self):
+        self.cluster.wait_for_commit(time.time_ns())
+        run_twinwarp("cluster", "wait", "--url", self.cluster.url)
+        run_twinwarp("verify", "--url", self.cluster.url)
+
+
+@pytest.fixture
+def installation(start_cluster, tmp_path):
+    return Installation(start_cluster("--max-hold", "1m"), tmp_path / "twinwarp")
+
+
+def test_all_nodes_switch_or_none(installation):
+    cluster = installation.cluster
+    assert "already runs" in installation.run_upgrade().stderr
+    installation.install_program(failing_arguments="--node 3 --check")
+    error = installation.run_upgrade().stderr
+    assert "no node was changed: node 3" in error and "broken" in error
+    assert installation.list_upgraded_nodes() == []
+
+    installation.install_program()
+    with run_feed(Endpoints(cluster.urls), 1000, "--allowance=2s") as report:
+        result = installation.run_upgrade()
+        cluster.wait_for_commit(time.time_ns())
+    assert result.returncode == 0, result.stderr
+    assert installation.list_upgraded_nodes() == [0, 1, 2, 3, 4]
+    assert report["acknowledged"] == report["sent"] > 0
+    installation.verify_history()
+
+
+def test_nodes_follow_the_one_that_has_switched(installation):
+    """The command ends after its first request, while two nodes fail."""
+    cluster = installation.cluster
+    installation.install_program()
+    for node in range(5):
+        response = cluster.send_request("PUT", "/v1/node/upgrade?id=7", node=node)
+        assert response.status == 200
+    assert cluster.send_request("POST", "/v1/node/upgrade?id=8").status == 409
+    cluster.kill_node(1)
+    assert "no node was changed: node 1" in installation.run_upgrade().stderr
+    assert cluster.send_request("PUT", "/v1/node/upgrade?id=7").status == 200
+    for node in (2, 3, 4):
+        cluster.send_request("PUT", "/v1/node/upgrade?id=7", node=node)
+    cluster.signal_node(2, signal.SIGSTOP)
+    assert cluster.send_request("POST", "/v1/node/upgrade?id=7").status == 204
+    wait_until(lambda: installation.list_upgraded_nodes((0, 3, 4)) == [0, 3, 4])
+    installation.start_node(1)
+    cluster.signal_node(2, signal.SIGCONT)
+    wait_until(lambda: len(installation.list_upgraded_nodes()) == 5)
+    installation.verify_history()
+
+
+def test_machine_that_fails_in_the_switch_needs_no_operator(installation):
+    installation.install_program(failing_arguments="--node 3")
+    result = installation.run_upgrade()
+    assert result.returncode == 0, result.stderr
+    assert json.loads(result.stdout)["lost_nodes"] == [3]
+    installation.cluster.wait_for_commit(time.time_ns())
+    installation.start_node(3)
+    installation.verify_history()
