@@ -9,6 +9,7 @@ import contextlib
 import json
 import os
 import shlex
+import shutil
 import sys
 import time
 from typing import Any
@@ -25,7 +26,7 @@ from harness.client import MILLISECOND, SECOND, Client, get_time
 from harness.deployment import Deployment, add_deployment_options, open_deployment
 from harness.feed import list_feed_arguments
 from harness.workers import Workers
-from local_cluster import wait_until
+from local_cluster import BINARY, run_twinwarp, wait_until
 from node_process import LocalNodeProcess
 from node_sampler import NodeSampler
 from output_check import compare_output
@@ -52,6 +53,9 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--sender", choices=("feed", "telegraf"), default="feed")
     parser.add_argument(
         "--restart", action="store_true", help="of all nodes, at half the duration"
+    )
+    parser.add_argument(
+        "--upgrade", action="store_true", help="to a copy, at half the duration"
     )
     parser.add_argument("--shards", type=int, default=1, help="feed processes")
     parser.add_argument("--feed-options", default="", help="for `twinwarp feed`")
@@ -82,8 +86,8 @@ def parse_options() -> argparse.Namespace:
     options = parser.parse_args()
     if options.check_output and (not options.rate or options.sender != "feed"):
         parser.error("--check-output needs --sender=feed and a --rate above 0")
-    if options.restart and options.url:
-        parser.error("--restart needs a local cluster, which --url disables")
+    if (options.restart or options.upgrade) and options.url:
+        parser.error("--restart and --upgrade need a local cluster, so no --url")
     return options
 
 
@@ -147,6 +151,10 @@ def measure_load(
                 sleep_until((start + end) // 2)
                 cluster.stop()
                 cluster.start()
+            if options.upgrade:
+                sleep_until((start + end) // 2)
+                os.replace(shutil.copy(BINARY, f"{BINARY}.new"), BINARY)
+                run_twinwarp("cluster", "upgrade", "--url", endpoints.urls[0])
             sleep_until(end)
             steal_share = compute_steal_share(cpu_times, read_cpu_times())
             feed_delays = feed_sampler.get_delay_percentiles()
