@@ -29,6 +29,10 @@ Only the last option was built.
 With the second half as the check period, the table above would have passed near -18. The check period also needs one lead time of
 working time and some output, or a weekend would look steady.
 
+A steady backlog was first taken for a lasting one. But a station with 0.8% of spare speed drains half a job an hour, which a
+check period of an hour does not show. Of 216 settled stops in 75 random lines with constant times, 14 were wrong by over three jobs,
+up to a cost of 55 in place of 0. So the backlog itself must now be within the tolerance, or the runs must have their greatest length.
+
 | Request, 20 replications | Extension | Overall | In a longer run |
 |---|---|---|---|
 | `framing-4` stops in the next shift | 51 h | -23.0 | -24.6 (100 h) |

@@ -76,7 +76,7 @@ def check_late_archive(record: Record, writes: Writes) -> Iterator[str]:
     }
     for export in record.get_notes("late_archive"):
         name = f"the late archive of node {export['node']} at time={export['start']}"
-        counts = Counter(map(tuple, export["entries"]))
+        counts = Counter(_create_entry(*entry) for entry in export["entries"])
         for entry, count in counts.items():
             if count > 1:
                 yield f"{name} lists {entry} {count} times"

@@ -44,8 +44,8 @@ double compute_sample_mean(const pb::ScenarioResult& result, auto get_value) {
   return sum / result.scenario_runs_size();
 }
 
-bool is_difference_steady(const pb::ScenarioResult& result,
-                          bool has_only_stops) {
+bool is_difference_steady(const pb::ScenarioResult& result, bool has_only_stops,
+                          bool has_max_horizon) {
   using Sample = pb::SettlingSample;
   if (result.scenario_runs(0).settling().halves().empty() ||
       compute_sample_mean(result, &Sample::excess_check_duration) < 0)
@@ -71,8 +71,12 @@ bool is_difference_steady(const pb::ScenarioResult& result,
            std::max(1.0, kSteadyJobShare * (baseline[0] + baseline[1]));
   };
   const bool is_content_steady = is_negligible(contents[1] - contents[0]);
-  if (has_only_stops)
-    return is_content_steady && is_negligible(jobs[0] + jobs[1]);
+  if (has_only_stops) {
+    // A backlog can drain too slowly for a short check period to show it.
+    return is_content_steady && is_negligible(jobs[0] + jobs[1]) &&
+           (has_max_horizon || is_negligible(compute_sample_mean(
+                                   result, &Sample::content_difference)));
+  }
   // A lasting change gains or loses jobs forever, and may fill a store as long.
   return is_content_steady ||
          (baseline[0] > 0 &&
@@ -144,7 +148,8 @@ pb::ScenarioResult::Settling evaluate_settling(
       (compute_sample_mean(result, &Sample::excess_duration) >= 0 &&
        (has_equal_contents ||
         is_difference_steady(
-            result, request.settling().has_only_stops(alternative_index)))));
+            result, request.settling().has_only_stops(alternative_index),
+            request.horizon() >= kMaxHorizon))));
   return settling;
 }
 

@@ -135,3 +135,21 @@ def test_overall_cost_in_the_car_plant_is_that_of_a_much_longer_run(start_cluste
     assert get_cost(result["extension"]["overall"]) == pytest.approx(
         get_cost(expected), rel=0.2
     )
+
+
+@pytest.mark.parametrize(("cycle_time", "cost"), [("59.5s", 0), ("60s", 55)])
+def test_backlog_has_settled_once_it_has_drained_or_lasted(
+    start_cluster, cycle_time, cost
+):
+    objects = [
+        {"name": "start", "type": "source", "interval": "60s", "next": "store"},
+        {"name": "store", "type": "buffer", "capacity": 100, "next": "framing"},
+        {"name": "framing", "type": "station", "cycle_time": cycle_time, "next": "out"},
+        {"name": "out", "type": "sink"},
+    ]
+    plant = {"format": 1, "objects": objects}
+    api = ApiClient(start_cluster("--forecast-horizon=0s", plant=plant, node_count=1))
+    changes = create_stop("55m", "1h")
+    result = run_scenario(api, horizon="2h", baseline=True, changes=changes)["result"]
+    assert result["is_settled"] is True
+    assert get_cost(result["extension"]["overall"]) == pytest.approx(cost, abs=1)
