@@ -4,6 +4,7 @@
 #include <string_view>
 
 #include "node/cluster_config.h"
+#include "transport/network.h"
 
 namespace twinwarp {
 
