@@ -87,6 +87,7 @@ configure:
 
 test-packages:
 	tools/install-packages tools/build-packages.txt tools/test-packages.txt
+	tools/install-opcua-peers
 
 clean:
 	rm -rf $(BUILD_DIR) build-asan build-tsan dist

@@ -77,7 +77,8 @@ class Writer:
 
     The source holds the commit point from construction until close(), with a
     watermark `max_disorder` seconds behind its newest reading, or behind the
-    clock while there is none. None means that it does not hold.
+    clock while there is none. None means that it does not hold. Without
+    `follows_clock`, the watermark also stays behind set_complete_time().
 
     Refusals go to `on_refusal`, on a thread of its own. Without it, or if it
     raises, the next flush() or close() raises RefusedError.
@@ -99,6 +100,7 @@ class Writer:
         max_pending_count: int = 100_000,
         on_refusal: Optional[Callable[[Refusal], None]] = None,
         resend_late: bool = True,
+        follows_clock: bool = True,
     ) -> None:
         if flush_interval <= 0 or (max_disorder or 0) < 0 or max_pending_count < 1:
             raise ValueError(
@@ -148,8 +150,11 @@ class Writer:
         self._error: Optional[BaseException] = None
         self._is_closed = False
         self._is_holding = max_disorder is not None
+        # 0 until it is known; the writer then sends no watermark.
+        self._complete_time = sys.maxsize if follows_clock else 0
 
-        self._send_request([], None, self._advance_watermark(time_ns()), client.timeout)
+        watermark = self._advance_watermark(min(time_ns(), self._complete_time))
+        self._send_request([], None, watermark, client.timeout)
         self._request_pool = WorkerPool(_PARALLEL_REQUEST_COUNT)
         self._routing_pool = WorkerPool(1)
         self._refusal_pool = WorkerPool(1)
@@ -195,6 +200,11 @@ class Writer:
             if self._get_pending_count() > self._max_pending_count:
                 self._wait_until_decided(None, self._may_resume_writing)
         return reading
+
+    def set_complete_time(self, instant: Instant) -> None:
+        """States that later writes are at most `max_disorder` older than `instant`."""
+        with self._condition:
+            self._complete_time = convert_to_nanoseconds(instant)
 
     def flush(self) -> None:
         """Returns once every reading written so far is durable.
@@ -324,7 +334,7 @@ class Writer:
             entries, self._buffer = self._buffer, []
             self._sent_count = self._written_count
             now = time_ns()
-            time_limit = self._backlogs.limit_time(now)
+            time_limit = min(self._backlogs.limit_time(now), self._complete_time)
         if self._is_from_stepped_clock(self._watermark, now):
             self._watermark = self._decided_watermark = self._commit_point
         # After a stall the caller may still have a backlog, older than the clock.
@@ -377,7 +387,7 @@ class Writer:
             # The commit point may wait for it, however new the readings are.
             times.append(self._decided_watermark)
         # A time outside 64 bits is refused with its reading, not with the request.
-        oldest_time = min(max(min(times), 0), self._watermark)
+        oldest_time = min(max(min(times, default=0), 0), self._watermark)
         return {
             "Twinwarp-Source": quote(self._source),
             "Twinwarp-Oldest-Time": str(oldest_time),
@@ -399,7 +409,7 @@ class Writer:
         return refusals
 
     def _advance_watermark(self, newest_time: int) -> Optional[int]:
-        if self._max_disorder is None:
+        if self._max_disorder is None or newest_time == 0:
             return None
         watermark = newest_time - round(self._max_disorder * 1e9) - 1
         self._watermark = max(self._watermark, watermark)

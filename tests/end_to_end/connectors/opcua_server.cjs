@@ -1,0 +1,44 @@
+// Usage: opcua_server.cjs DIRECTORY PORT TAG_COUNT
+// Serves the tags ns=1;s=tag0... Every 100 ms they all get the same new value,
+// which is also their source timestamp in ms, and which it prints.
+const opcua = require("node-opcua");
+
+const [directory, port, tagCount] = process.argv.slice(2);
+
+async function runServer() {
+  const createManager = (name) =>
+    new opcua.OPCUACertificateManager({
+      rootFolder: `${directory}/${name}`,
+      automaticallyAcceptUnknownCertificate: true,
+    });
+  const server = new opcua.OPCUAServer({
+    host: "127.0.0.1",
+    hostname: "127.0.0.1",
+    port: Number(port),
+    certificateFile: `${directory}/server.pem`,
+    privateKeyFile: `${directory}/server.key`,
+    serverInfo: { applicationUri: "urn:test:server" },
+    serverCertificateManager: createManager("applications"),
+    userCertificateManager: createManager("users"),
+    securityModes: [opcua.MessageSecurityMode.SignAndEncrypt],
+    securityPolicies: [opcua.SecurityPolicy.Basic256Sha256],
+    userManager: { isValidUser: (user, password) => user === "twin" && password === "secret" },
+  });
+  await server.initialize();
+  const namespace = server.engine.addressSpace.getOwnNamespace();
+  const addTag = (name) =>
+    namespace.addVariable({ nodeId: `s=${name}`, browseName: name, dataType: "Double" });
+  const tags = Array.from({ length: Number(tagCount) }, (_, index) => addTag(`tag${index}`));
+  const broken = addTag("broken");
+  await server.start();
+  broken.setValueFromSource({ dataType: "Double", value: 1 }, opcua.StatusCodes.BadSensorFailure);
+  setInterval(() => {
+    const value = Date.now();
+    for (const tag of tags) {
+      tag.setValueFromSource({ dataType: "Double", value }, opcua.StatusCodes.Good, new Date(value));
+    }
+    console.log(value);
+  }, 100);
+}
+
+runServer();

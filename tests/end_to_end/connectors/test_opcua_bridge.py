@@ -1,0 +1,192 @@
+"""The OPC UA bridge, against a node-opcua server that requires encryption."""
+
+import contextlib
+import json
+import os
+import signal
+import socket
+import subprocess
+import time
+from pathlib import Path
+
+import pytest
+
+import twinwarp
+from ingest_support import list_holding_sources
+from local_cluster import REPOSITORY, wait_until
+
+PEERS = REPOSITORY / "build-opcua"
+MILLISECOND = 10**6
+pytestmark = pytest.mark.skipif(
+    not (PEERS / "installed").exists(), reason="run tools/install-opcua-peers"
+)
+
+
+def create_certificate(directory, name):
+    subprocess.run(
+        [
+            *("openssl", "req", "-x509", "-newkey", "rsa:2048", "-nodes"),
+            *("-subj", f"/CN={name}", "-keyout", f"{name}.key", "-out", f"{name}.pem"),
+            *("-addext", f"subjectAltName=URI:urn:test:{name},IP:127.0.0.1"),
+            "-addext",
+            "keyUsage=digitalSignature,nonRepudiation,keyEncipherment,"
+            "dataEncipherment,keyCertSign",
+        ],
+        cwd=directory,
+        check=True,
+        capture_output=True,
+    )
+
+
+class Site:
+    """A server with `tag_count` tags, a cluster with their sensors, and bridges."""
+
+    def __init__(self, start_cluster, directory, cleanup, tag_count):
+        self.directory, self.cleanup, self.tag_count = directory, cleanup, tag_count
+        names = ["broken", *(f"tag{index}" for index in range(tag_count))]
+        plant = {
+            "format": 1,
+            "objects": [
+                {"name": "in", "type": "source", "interval": "1m", "next": ["out"]},
+                {"name": "out", "type": "sink"},
+            ],
+            "sensors": [{"name": x, "object": "in", "kind": "analog"} for x in names],
+        }
+        self.cluster = start_cluster("--max-hold", "2m", plant=plant, node_count=1)
+        self.tag_map = directory / "tags.csv"
+        rows = "".join(f'"ns=1;s={name}";{name}\r\n' for name in names)
+        self.tag_map.write_text(f"\ufeffTag;Sensor\r\n{rows}")
+        for name in ("server", "bridge"):
+            create_certificate(directory, name)
+        with socket.create_server(("127.0.0.1", 0)) as listener:
+            self.port = listener.getsockname()[1]
+        self.start_server()
+
+    def start_process(self, command, environment, **options):
+        process = subprocess.Popen(
+            list(map(str, command)), env=os.environ | environment, **options
+        )
+        self.cleanup.callback(process.wait)
+        self.cleanup.callback(process.kill)
+        return process
+
+    def start_server(self):
+        script = Path(__file__).with_name("opcua_server.cjs")
+        with (self.directory / "values").open("w") as output:
+            self.server = self.start_process(
+                ["node", script, self.directory, self.port, self.tag_count],
+                {"NODE_PATH": str(PEERS / "node_modules")},
+                stdout=output,
+            )
+        wait_until(self.list_served_times)
+
+    def list_served_times(self):
+        lines = (self.directory / "values").read_text().split("\n")[:-1]
+        return [int(line) * MILLISECOND for line in lines if line.isdecimal()]
+
+    def start_bridge(self, *options, password="secret"):
+        return self.start_process(
+            [
+                *(PEERS / "python/bin/python", "-m", "twinwarp.opcua"),
+                *("--url", self.cluster.url, "--source", "plc", "--user", "twin"),
+                *("--server", f"opc.tcp://127.0.0.1:{self.port}", "--max-disorder=1"),
+                *("--tag-map", self.tag_map, "--state-directory", "state"),
+                *("--certificate", "bridge.pem", "--private-key", "bridge.key"),
+                *("--server-certificate", "server.pem", *options),
+            ],
+            {"PYTHONPATH": str(REPOSITORY / "python")}
+            | {"TWINWARP_OPCUA_PASSWORD": password},
+            cwd=self.directory,
+            stdout=subprocess.PIPE,
+            stderr=subprocess.PIPE,
+            text=True,
+        )
+
+    def wait_for_delivery(self):
+        """Returns a time from which the bridge has delivered values."""
+        wait_until(lambda: list_holding_sources(self.cluster))
+        start = time.time_ns()
+        self.cluster.wait_for_commit(start)
+        return start
+
+    def check_readings(self, start):
+        """Every value since `start` is stored once, at its source timestamp."""
+        end = self.wait_for_delivery()
+        times = [x for x in self.list_served_times() if start < x <= end]
+        with twinwarp.Client(self.cluster.url) as client:
+            stored = [
+                (x.time, x.value)
+                for x in client.iterate_readings(start, end)
+                if x.sensor != "broken"
+            ]
+        assert times
+        assert stored == [
+            (x, x / MILLISECOND) for x in times for _ in range(self.tag_count)
+        ]
+
+
+@pytest.fixture
+def create_site(start_cluster, tmp_path):
+    with contextlib.ExitStack() as cleanup:
+        yield lambda tag_count: Site(start_cluster, tmp_path, cleanup, tag_count)
+
+
+def test_no_value_is_lost_while_each_side_is_killed(create_site):
+    site = create_site(20)
+    bridge = site.start_bridge()
+    start = site.wait_for_delivery()
+    sensors = site.cluster.get_json("/v1/objects/in")["state"]["sensors"]
+    assert sensors["broken"]["value"] is None
+
+    # The bridge has received values that the cluster lacks. The second time, it
+    # cannot resume its session, and so transfers the subscription.
+    for forgets_session in (False, True):
+        site.cluster.kill_node(0)
+        served_count = len(site.list_served_times())
+        wait_until(lambda: len(site.list_served_times()) > served_count + 5)
+        bridge.kill()
+        bridge.wait()
+        if forgets_session:
+            (site.directory / "state/plc.opcua-session").unlink()
+        site.cluster.start_node(0)
+        bridge = site.start_bridge()
+        site.check_readings(start)
+
+    site.server.kill()
+    site.server.wait()
+    site.start_server()
+    site.check_readings(site.wait_for_delivery())
+    bridge.send_signal(signal.SIGTERM)
+    counts = json.loads(bridge.communicate()[0])
+    assert counts["lost_subscriptions"] == 1 and counts["republished"] > 0
+    assert not list_holding_sources(site.cluster)
+
+
+@pytest.mark.idle_cores
+def test_sustains_5000_values_per_second(create_site):
+    site = create_site(500)
+    site.start_bridge()
+    start = site.wait_for_delivery()
+    site.cluster.wait_for_commit(start + 5000 * MILLISECOND)
+    assert time.time_ns() < start + 8000 * MILLISECOND
+    site.check_readings(start)
+
+
+def test_names_the_cause_of_a_refusal(create_site):
+    site = create_site(1)
+
+    def read_error(*options, **keywords):
+        bridge = site.start_bridge(*options, **keywords)
+        error = bridge.communicate(timeout=60)[1]
+        assert bridge.returncode == 1 and "Traceback" not in error, error
+        return error
+
+    assert "BadUserAccessDenied" in read_error(password="wrong")
+    for row, cause in (
+        ("ns=1;s=absent,tag0", "BadNodeIdUnknown"),
+        ("nsu=urn:absent;s=tag0,tag0", "the server refuses"),
+        ("tag0,tag0", "line 2: tag='tag0' is no NodeId"),
+        ("ns=1;s=tag0,absent", "line 2: sensor='absent' is not in the plant"),
+    ):
+        site.tag_map.write_text(f"tag,sensor\n{row}\n")
+        assert cause in read_error()
