@@ -20,4 +20,4 @@ The previous object needs only 22 of its 32 bits, which gives 10, and the former
 
 - A repair area first shared the chain of the area before it. A body in repair at the upgrade has not yet counted in that
   area, and its exit from the repair marked both: 21 jobs for 40 bodies. The main flow now gets its own bit fields.
-  A repair trip through a later area of the main flow can still lose that one job at the upgrade.
+  A repair trip through a later area of the main flow still lost that job, so such a trip's exit now counts in the first event after the upgrade.

@@ -1,6 +1,7 @@
 #include "model/version4/exit_marks.h"
 
 #include <algorithm>
+#include <map>
 #include <optional>
 
 #include "model/resumption_event.h"
@@ -43,8 +44,21 @@ class ExitMarkEstimator {
     for (auto index = area->dominator; index;
          index = plant_.area_profiles[*index].dominator)
       marks = plant_.area_profiles[*index].add_exit_mark(marks);
-    return marks;
+    // Version 4 would have counted the part at its next exit from the area that
+    // it has left for a repair. An exit from a later area now implies that one.
+    const ObjectIndex origin = find_trip_origin(holder, slot);
+    area = &get_area(origin);
+    if (area == &get_area(holder) || area->exit_mask == 0 ||
+        area->has_exit_mark(marks)) {
+      return marks;
+    }
+    ++uncounted_exits_[holder][origin];
+    return area->add_exit_mark(marks);
   }
+
+  // The marks that stand for no job yet, by holder and by the object that the
+  // part has left.
+  const auto& get_uncounted_exits() const { return uncounted_exits_; }
 
  private:
   const plant::AreaProfile& get_area(ObjectIndex object) const {
@@ -61,6 +75,11 @@ class ExitMarkEstimator {
                  [&](ObjectIndex index) { return depths_[index] == depth; })
           .value_or(holder);
     }
+    return find_trip_origin(holder, slot);
+  }
+
+  // Returns `holder` unless the part is on a repair trip.
+  ObjectIndex find_trip_origin(ObjectIndex holder, const plant::Slot& slot) {
     if (!slot.part.is_reworked) return holder;
     if (trip_origins_.empty()) find_trip_origins();
     return trip_origins_[holder] == plant::kNoObject ? holder
@@ -88,6 +107,7 @@ class ExitMarkEstimator {
   std::vector<std::uint8_t> depths_;
   // The object from which a repair trip leads here.
   std::vector<ObjectIndex> trip_origins_;
+  std::map<ObjectIndex, std::map<ObjectIndex, std::uint32_t>> uncounted_exits_;
 };
 
 }  // namespace
@@ -99,10 +119,21 @@ void migrate_exit_marks(
   const auto estimate_marks = [&](ObjectIndex holder, const plant::Slot& slot) {
     return estimator.estimate_marks(holder, slot);
   };
+  plant::replace_exit_marks(snapshot.pending_events, estimate_marks);
   edit_states(definition, snapshot, [&](plant::Step& step) {
     plant::replace_exit_marks(step, estimate_marks);
+    const auto exits = estimator.get_uncounted_exits().find(step.get_index());
+    if (exits == estimator.get_uncounted_exits().end()) return;
+    for (const auto& [origin, count] : exits->second) {
+      step.append_record(
+          plant::DeferredEventRecord{
+              .time = snapshot.time,
+              .payload = Payload::encode(
+                  plant::ResumptionMessage{.uncounted_exit_count = count})},
+          origin);
+    }
+    add_resumption_event(snapshot, step.get_index(), 5, {});
   });
-  plant::replace_exit_marks(snapshot.pending_events, estimate_marks);
 }
 
 }  // namespace twinwarp::version4

@@ -51,5 +51,36 @@ TEST(Version4ExitMarksTest, BodyInRepairAtTheUpgradeCountsOnce) {
   }
 }
 
+TEST(Version4ExitMarksTest, BodyInRepairInALaterAreaCountsOnce) {
+  plant::EditedPlant line(plant::format_plant_file(
+      R"({"name":"in","type":"source","interval":"100h","next":"store","area":"paint"},
+         {"name":"store","type":"buffer","capacity":40,"initial_parts":40,
+          "next":"check","area":"paint"},
+         {"name":"check","type":"inspection","cycle_time":"1s","rework_rate":0.5,
+          "rework":"repair","next":"trim","area":"paint"},
+         {"name":"repair","type":"conveyor","capacity":40,"travel_time":"10m",
+          "next":"store","area":"final"},
+         {"name":"trim","type":"station","cycle_time":"1s","next":"out","area":"final"},
+         {"name":"out","type":"sink","area":"final"})"));
+  line.run_for(2 * kMinute);
+  ASSERT_GT(line.get_totals().present, 5);
+  edit_states(line.plant, line.snapshot, [](plant::Step& step) {
+    plant::replace_exit_marks(step, [](ObjectIndex, const plant::Slot&) {
+      return plant::ExitMarks{};
+    });
+  });
+  const std::int64_t former_count =
+      create_reader(line.plant)->count_kpis(line.snapshot).areas[0].job_count;
+  ASSERT_EQ(former_count, line.get_totals().shipped);
+
+  migrate_exit_marks(line.plant, line.snapshot);
+  const std::int64_t first_count =
+      count_kpis(*line.plant, line.snapshot).areas[0].job_count;
+  line.run_for(10 * kHour);
+  EXPECT_EQ(former_count - first_count +
+                count_kpis(*line.plant, line.snapshot).areas[0].job_count,
+            40);
+}
+
 }  // namespace
 }  // namespace twinwarp::version4

@@ -47,6 +47,10 @@ void send_deferred_events(Step& step) {
 
 void resume_tracking(Step& step, const ResumptionMessage& message) {
   send_deferred_events(step);
+  if (message.uncounted_exit_count > 0) {
+    step.upsert_record<RepeatedExitRecord>().count -=
+        message.uncounted_exit_count;
+  }
   remove_surplus_parts(step, message.slot_count);
   if (step.has_condition(kIsRevised)) clear_removed_sensors(step);
   update_exit_reservation(step);

@@ -20,7 +20,8 @@ struct ResumptionMessage {
   // With `has_counter`: a gate starts from the counter's last value.
   double counter_value = 0;
   SensorIndex counter = 0;
-  std::uint32_t more_reserved = 0;
+  // The bodies that left this object's area without counting as its jobs.
+  std::uint32_t uncounted_exit_count = 0;
 };
 static_assert(sizeof(ResumptionMessage) == 24);
 
