@@ -131,8 +131,11 @@ TEST_F(ScenarioFaultTest, CancellingRepeatsReportedRunsThatNoNodeHasCached) {
     cluster_.get_machine(node).begin_outage(Machine::StopMode::kPowerLoss);
   for (NodeIndex node = 0; node < cluster_.get_node_count(); ++node)
     cluster_.get_machine(node).end_outage();
+  set_task_intervals(10 * kMillisecond);
+  const Time start_time = environment_.get_time();
   const pb::ScenarioRecord record = cancel_through_node(0, id);
 
+  EXPECT_GT(environment_.get_time() - start_time, 20 * kSecond);
   EXPECT_EQ(record.state(), pb::ScenarioRecord::CANCELLED);
   EXPECT_GE(count_replications(record), reported_count);
 }

@@ -15,7 +15,8 @@ constexpr Duration kForecastDemandDuration = 3 * kMinute;
 constexpr Duration kDemandedThreadBudget = 6 * kSecond;
 constexpr Duration kIdleThreadBudget = 500 * kMillisecond;
 constexpr Duration kMinIdleBudget = 3 * kSecond;
-constexpr Duration kMaxSupersededEnsembleAge = kMinute;
+// Before the commit point. The remainder of 60 s covers the commit lag.
+constexpr Duration kMaxSupersededEnsembleAge = 55 * kSecond;
 
 }  // namespace
 

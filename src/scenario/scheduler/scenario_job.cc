@@ -38,8 +38,8 @@ constexpr Duration kMaxAggregationPause = 2 * kSecond;
 constexpr std::size_t kMaxUnaggregatedRunCount = 128;
 constexpr std::size_t kUnaggregatedMemoryDivisor = 4;
 constexpr std::size_t kMaxResultFetchCount = 2;
-// For how long a cancelled job fetches and repeats the runs that an earlier
-// scheduler may have reported.
+// A cancelled job fetches and repeats the runs that an earlier scheduler may
+// have reported, unless it gets no node for this long.
 constexpr Duration kCancellationRecoveryTimeout = 10 * kSecond;
 // A scenario with more samples for percentiles saves no progress, because that
 // copies them several times.
@@ -171,6 +171,7 @@ std::vector<NodeIndex> ScenarioJob::tick() {
     take_shared_results();
     fetch_cached_results();
     if (!cancellation_deadline_) update_progress();
+    if (!runs_.empty()) extend_cancellation_deadline();
     if (context_.get_monotonic_time() >=
         cancellation_deadline_.value_or(kMaxTime))
       abort_runs_from(0);
@@ -219,6 +220,7 @@ ScenarioJob::StartOutcome ScenarioJob::start_planned_run(NodePool& pool,
         raised_worker_counts_.contains(index)
             ? BaselinePlan::Step()
             : baseline_plan_.take_step(index, idle_nodes, has_spare_nodes, now);
+    if (step.kind != Kind::kIndependent) extend_cancellation_deadline();
     if (step.kind == Kind::kWait) continue;
     if (step.kind == Kind::kIndependent) {
       next_run_index_ = index;
@@ -348,6 +350,12 @@ void ScenarioJob::cancel_job() {
   cancellation_deadline_ =
       context_.get_monotonic_time() + kCancellationRecoveryTimeout;
   abort_runs_from(recovered_run_end_);
+}
+
+void ScenarioJob::extend_cancellation_deadline() {
+  if (!cancellation_deadline_) return;
+  cancellation_deadline_ =
+      context_.get_monotonic_time() + kCancellationRecoveryTimeout;
 }
 
 void ScenarioJob::abort_runs_from(std::uint32_t first_run_index) {

@@ -106,6 +106,7 @@ class ScenarioJob {
  private:
   // Does nothing if the job is finished.
   void finish_job(pb::ScenarioRecord::State state, std::string error = {});
+  void extend_cancellation_deadline();
   void abort_runs_from(std::uint32_t first_run_index);
   // With a precision, only those before the first missing one.
   std::size_t count_aggregated_replications() const;
