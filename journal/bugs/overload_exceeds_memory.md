@@ -62,10 +62,23 @@ Both cases use one node with a budget of 128 MiB, on a busy host.
 
 The tests are in `test_ingest_memory.py`.
 
+## Bursts of many LPs
+
+Twelve LPs that reached their limit at one timestamp grew a node by 340 MiB, with a budget of 128 MiB.
+
+| Option | Result |
+|---|---|
+| Divide the limit among the LPs | Not built: with 400 LPs it refuses a few hundred readings that fit easily |
+| Count each timestamp exactly for the node | Not built: a lookup for each reading of the ordinary load |
+| Count the timestamp of every 16,381st reading, in all replicas of the node | Chosen. The growth is 104 MiB. Which reading is the first refused one depends on the placement. |
+
+## Loads of missing segments
+
+A request that repeats old readings can need hundreds of segments that the node lacks, and both sides held each one whole while it was copied.
+Now a node receives two large segments at a time, and a sender that holds two keeps a further one only once its second page is requested. That one is read twice.
+
 ## Still open
 
-- The limit for one timestamp applies to each LP. Twelve LPs that reach it at the same time grew a node by 340 MiB, with a budget of 128 MiB.
-  A limit for each node would make refusals depend on the placement, and would not survive a failover. `test_ingest_memory.py` has the expected failure.
 - Without a script: writers without a hold are admitted until the account is exhausted, and the account omits fragmentation. Behind a silent hold, a tester saw
   75 MiB of growth with a budget of 64 MiB. Counting an estimate of the heap [stopped ingest](heap_pressure_exhausts_account.md).
   Queries, repairs, backups and the log still hold a whole compressed segment or tail.

@@ -10,7 +10,6 @@
 #include "flow/flow_controller.h"
 #include "history/codec.h"
 #include "ingest/device_deaths.h"
-#include "ingest/timestamp_quota.h"
 #include "placement/placement.h"
 #include "replication/disk_health.h"
 
@@ -155,7 +154,7 @@ void PrimaryAdmission::decide_readings(
   for (const std::size_t position : positions)
     readings.push_back(request.readings[position]);
   const std::vector<MergedRun> runs = merge_with_tails(request, readings);
-  TimestampQuota quota(context_.model, readings.size());
+  TimestampQuota quota(context_.model, full_times_, readings.size());
   const Time floor = view_.get_retention_floor(context_.get_settings());
   const Time max_admissible_time = get_max_admissible_time();
   if (clock_.is_confirmed()) {
@@ -218,6 +217,7 @@ void PrimaryAdmission::decide_readings(
   }
   gate_sources_.flush_changes();
   store_readings(admitted);
+  update_full_times(admitted);
   grants_.revoke_grant(deferred_time);
   if (request.latest_refused_time > commit_time_)
     tree_.await_commit(request.latest_refused_time);
@@ -577,6 +577,20 @@ Admission PrimaryAdmission::decide_reading(const Reading& reading,
   }
   if (reading.time > request.max_time) return Admission::kTooFarAhead;
   return Admission::kAccepted;
+}
+
+void PrimaryAdmission::update_full_times(const ReadingSet& admitted) {
+  full_times_.erase_times_through(closed_time_);
+  for (const Reading& reading : admitted) {
+    full_times_.record_reading(reading.time, [&] {
+      std::size_t count = 0;
+      for (LpIndex lp = 0; lp < context_.model.lp_count; ++lp) {
+        if (const Replica* const replica = replicas_.find_replica(lp))
+          count += count_readings_at(replica->tail.readings, reading.time);
+      }
+      return count;
+    });
+  }
 }
 
 void PrimaryAdmission::search_segment(RequestId id, SegmentId segment,

@@ -20,6 +20,7 @@
 #include "ingest/ingest.pb.h"
 #include "ingest/resend_planner.h"
 #include "ingest/sequence_assigner.h"
+#include "ingest/timestamp_quota.h"
 #include "ingest/write_order.h"
 #include "replication/log_writer.h"
 #include "replication/segment_loader.h"
@@ -157,6 +158,7 @@ class PrimaryAdmission {
   absl::Status check_request(const Request& request) const;
   Admission decide_reading(const Reading& reading, const ReadingSet& stored,
                            const ReadingSet& admitted, Request& request) const;
+  void update_full_times(const ReadingSet& admitted);
   void search_segment(RequestId id, SegmentId segment,
                       std::vector<Lookup> lookups);
   void decide_lookups(Request& request, const std::vector<Lookup>& lookups,
@@ -179,6 +181,7 @@ class PrimaryAdmission {
   ResendPlanner resend_planner_;
   AdmissionQueue queue_;
   AdmissionPacer pacer_;
+  FullTimestamps full_times_{context_.memory_budget_bytes};
   bool is_admission_scheduled_ = false;
   bool has_ended_ = false;
   Time closed_time_ = kMinTime;

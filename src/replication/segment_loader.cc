@@ -19,6 +19,8 @@ constexpr Duration kCopyTimeout = 2 * kSecond;
 // Reading or receiving this much takes about a millisecond.
 constexpr std::size_t kMaxReplyBytes = 512 << 10;
 constexpr std::size_t kMaxUnsyncedReplyCount = 16;
+// Both sides hold a segment whole while it travels in pages.
+constexpr std::size_t kMaxPagedLoadCount = 2;
 constexpr Duration kMaxPunctualTickGap = 6 * kMillisecond;
 // The pause after kMaxReplyBytes, as a multiple of the delay of ticks.
 constexpr Duration kPauseFactor = 16;
@@ -62,6 +64,7 @@ void SegmentLoader::load_segment(
   load->second.push_back(std::move(done));
   if (!is_new) return;
   const auto finish_load = [this, id](bool /*have_participants_replied*/) {
+    end_paged_load(id);
     absl::StatusOr<std::shared_ptr<const Segment>> segment =
         segments_.read_segment(id);
     SegmentId target = id;
@@ -74,9 +77,33 @@ void SegmentLoader::load_segment(
       target == id ? waiter(segment) : load_segment(target, waiter);
     }
   };
-  request_segments(std::make_shared<Transfer>(Transfer{
-                       id, id.index + 1, list_candidates(id), finish_load}),
-                   id.index);
+  request_segments(
+      std::make_shared<Transfer>(Transfer{.first = id,
+                                          .end = id.index + 1,
+                                          .candidates = list_candidates(id),
+                                          .done = finish_load,
+                                          .is_load = true}),
+      id.index);
+}
+
+bool SegmentLoader::admit_paged_load(
+    const std::shared_ptr<Transfer>& transfer) {
+  if (paged_loads_.size() < kMaxPagedLoadCount)
+    paged_loads_.insert(transfer->first);
+  if (paged_loads_.contains(transfer->first)) return true;
+  transfer->received_bytes.clear();
+  transfer->received_bytes.shrink_to_fit();
+  waiting_loads_.push_back(transfer);
+  return false;
+}
+
+void SegmentLoader::end_paged_load(SegmentId id) {
+  if (paged_loads_.erase(id) == 0 || waiting_loads_.empty()) return;
+  const std::shared_ptr<Transfer> next = std::move(waiting_loads_.front());
+  waiting_loads_.pop_front();
+  paged_loads_.insert(next->first);
+  next->candidates = list_candidates(next->first);
+  request_segments(next, next->first.index);
 }
 
 void SegmentLoader::search_segment(
@@ -139,6 +166,10 @@ pb::SegmentReply SegmentLoader::read_segments(
           paged_segments_[id] = {*std::move(encoded), checksum};
           schedule_expiry(id);
           add_page(id, request, reply);
+          // The receiver may not continue for a while.
+          if (request.offset() == 0 &&
+              paged_segments_.size() > kMaxPagedLoadCount)
+            paged_segments_.erase(id);
           return false;
         }
         size += encoded->size();
@@ -277,6 +308,10 @@ void SegmentLoader::store_segments(const std::shared_ptr<Transfer>& transfer,
   }
   if (reply.copies().empty() || !reply.copies().rbegin()->has_more())
     transfer->received_bytes.clear();
+  if (transfer->is_load && !transfer->received_bytes.empty() &&
+      !admit_paged_load(transfer)) {
+    return;
+  }
   if (copies.empty()) return request_segments(transfer, reply.next_index());
   if (const NodeIndex node = transfer->candidates.back().target;
       is_replica(view_.configuration, lp, node)) {

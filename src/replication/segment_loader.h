@@ -1,9 +1,11 @@
 #pragma once
 
 #include <cstddef>
+#include <deque>
 #include <functional>
 #include <map>
 #include <memory>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -54,6 +56,8 @@ class SegmentLoader {
     // The pages of the next segment that have arrived.
     std::string received_bytes;
     bool have_participants_replied = true;
+    // Whether it belongs to load_segment.
+    bool is_load = false;
   };
   // A segment that is being sent in pages.
   struct PagedSegment {
@@ -74,6 +78,10 @@ class SegmentLoader {
   std::size_t get_max_reply_bytes() const;
   void request_segments(const std::shared_ptr<Transfer>& transfer,
                         SegmentIndex begin);
+  // Returns whether `transfer` may receive further pages. If not, it starts
+  // again after another load has ended.
+  bool admit_paged_load(const std::shared_ptr<Transfer>& transfer);
+  void end_paged_load(SegmentId id);
   void store_segments(const std::shared_ptr<Transfer>& transfer,
                       pb::SegmentReply& reply);
 
@@ -83,6 +91,9 @@ class SegmentLoader {
   // The calls of load_segment that wait for a copy.
   std::map<SegmentId, std::vector<Callback<std::shared_ptr<const Segment>>>>
       loads_;
+  // Those of loads_ that are receiving pages, and those that wait to do so.
+  std::set<SegmentId> paged_loads_;
+  std::deque<std::shared_ptr<Transfer>> waiting_loads_;
   std::map<SegmentId, PagedSegment> paged_segments_;
   // For each LP, the former replica that sent its last copy.
   std::map<LpIndex, NodeIndex> last_holders_;

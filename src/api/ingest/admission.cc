@@ -529,7 +529,8 @@ Refusal ReadingAdmission::describe_refusal(const Submission& submission,
       return create_refusal(
           RefusalCode::kInvalid,
           fmt::format("the sensor's LP has reached its limit of readings with "
-                      "this time, which is its sensor count plus {}",
+                      "this time, which is its sensor count plus {}, or plus "
+                      "none once such readings fill the node's memory_budget",
                       kMaxExtraReadingsPerTimestamp));
     default:
       return create_refusal(RefusalCode::kExpired,

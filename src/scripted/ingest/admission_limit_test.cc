@@ -45,12 +45,29 @@ TEST(TimestampQuotaTest, CountsStoredAndNewReadingsOfOneLpAndTime) {
   ReadingSet stored = {{4}, {6}};
   for (std::uint32_t index = 1; index < kMaxExtraReadingsPerTimestamp; ++index)
     stored.insert({5, 0, index});
-  TimestampQuota quota(model, /*batch_size=*/6);
+  const FullTimestamps full_times(/*memory_budget_bytes=*/0);
+  TimestampQuota quota(model, full_times, /*batch_size=*/6);
   for (int index = 0; index < 3; ++index)
     EXPECT_TRUE(quota.reserve_reading(0, stored, 5));
   EXPECT_FALSE(quota.reserve_reading(0, stored, 5));
   EXPECT_TRUE(quota.reserve_reading(0, stored, 6));
   EXPECT_TRUE(quota.reserve_reading(1, {}, 5));
+}
+
+TEST(TimestampQuotaTest, FullTimestampLeavesEachLpItsSensorCount) {
+  const PartitionedModel model{.sensor_lps = {0, 0, 1}};
+  FullTimestamps full_times(/*memory_budget_bytes=*/256 << 20);
+  std::size_t count = 0;
+  while (!full_times.contains_time(5))
+    full_times.record_reading(
+        5, [stored_count = ++count] { return stored_count; });
+  EXPECT_NEAR(count, 530000, 16000);
+
+  TimestampQuota quota(model, full_times, /*batch_size=*/6);
+  EXPECT_TRUE(quota.reserve_reading(1, {}, 5));
+  EXPECT_FALSE(quota.reserve_reading(1, {}, 5));
+  for (int index = 0; index < 3; ++index)
+    EXPECT_TRUE(quota.reserve_reading(1, {}, 6));
 }
 
 }  // namespace

@@ -128,6 +128,32 @@ TEST_F(CopyReleaseTest, ALargeSegmentIsCopiedInPages) {
   EXPECT_LT(cluster.get_network().get_peak_queued_bytes(), kBudgetBytes / 4);
 }
 
+TEST_F(CopyReleaseTest, ARequestLoadsMoreLargeSegmentsThanFitAtOnce) {
+  constexpr SegmentIndex kSegmentCount = 5;
+  ScriptedCluster& cluster = start_cluster({.memory_budget_bytes = 1 << 20});
+  std::mt19937_64 random(1);
+  IngestBatch repetition;
+  for (SegmentIndex index = 0; index < kSegmentCount; ++index) {
+    IngestBatch batch;
+    for (std::uint32_t sequence = 0; sequence < 1000; ++sequence) {
+      batch.readings.push_back(
+          {cluster.get_time(), 0, sequence,
+           Value::from_number(static_cast<double>(random()))});
+    }
+    ASSERT_TRUE(write_batch(0, batch).ok());
+    repetition.readings.push_back(batch.readings.back());
+    ASSERT_TRUE(wait_for_commit(0, 30 * kSecond));
+  }
+  for (SegmentIndex index = 0; index < kSegmentCount; ++index) {
+    ASSERT_EQ(
+        cluster.get_disk(0).image.erase(encode_key(kSegmentPrefix, {0, index})),
+        1);
+  }
+
+  EXPECT_THAT(write_batch(0, repetition).value().admissions,
+              testing::Each(Admission::kDuplicate));
+}
+
 TEST_F(CopyReleaseTest, RepairReachesTheLastCopyOnAnEvictedNode) {
   ScriptedCluster& cluster = start_cluster({.node_count = 8});
   ASSERT_TRUE(write_reading(0, 5));

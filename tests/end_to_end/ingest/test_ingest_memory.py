@@ -5,8 +5,6 @@ import copy
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-import pytest
-
 from ingest_support import SECOND
 from local_cluster import read_peak_memory_mib, wait_until
 
@@ -135,8 +133,6 @@ def test_excess_readings_of_one_timestamp_are_invalid(start_cluster):
         cluster.wait_for_commit(watermark + SECOND)
 
 
-# Known issue: Bursts of many LPs at one timestamp can exceed `memory_budget`.
-@pytest.mark.xfail(reason="docs/known-issues.md", raises=AssertionError, strict=True)
 def test_bursts_of_many_lps_at_one_timestamp_stay_within_the_budget(start_cluster):
     plant = create_partitioned_plant(lp_count=12)
     with start_checked_node(start_cluster, plant) as cluster:
