@@ -57,6 +57,11 @@ class Audit:
             self._client.select_next_node()
             self._client.send_until_decided("GET", path)
 
+    def read_first_states(self, objects: Iterable[str]) -> None:
+        names = (quote(name, safe="") for name in sorted(objects))
+        time = self._earliest_time
+        self.repeat_queries([f"/v1/objects/{name}?at={time}" for name in names])
+
     def collect_scenarios(self, paths: list[str]) -> None:
         def has_ended() -> bool:
             reply = self._unrecorded_client.send_until_decided("GET", path)

@@ -22,6 +22,8 @@ def list_commit_reports(record: Record) -> list[tuple[int, int]]:
     exchanges = record.select_exchanges("GET", "/v1/commit", 200)
     exchanges += record.select_exchanges("POST", "/v1/readings", 200, 422)
     reports = [(x.end, parse_time(x.response["commit_point"])) for x in exchanges]
+    for note in record.get_notes("followed_events"):
+        reports.append((note["end"], parse_time(note["events"][-1]["time"])))
     return reports + [(x.end, time) for x, time in list_committed_answers(record)]
 
 

@@ -9,6 +9,7 @@ from checker import (
     answer_checks,
     capacity_changes,
     commit_checks,
+    event_feed,
     late_archive_checks,
     reading_checks,
 )
@@ -62,6 +63,8 @@ def check_record(directory: Path, checks_lag: bool = True) -> dict[str, Any]:
             answer_checks.check_capacities(record, history),
             capacity_changes.check_admissions(record, history),
         ),
+        "N4 event order": event_feed.check_followed_events(record),
+        "N4 event states": event_feed.check_event_states(record),
         "N5 late archive": late_archive_checks.check_late_archive(record, writes),
         "I10 deletions": check_source_deletions(record),
         "Q3 retention": check_retention(record),
@@ -88,6 +91,9 @@ def check_record(directory: Path, checks_lag: bool = True) -> dict[str, Any]:
             list(capacity_changes.list_answers_above_capacity(record))
         ),
         "expired_query_count": len(record.select_exchanges("GET", "/v1/", 410)),
+        "followed_event_count": sum(
+            len(note["events"]) for note in record.get_notes("followed_events")
+        ),
         "faults": faults,
     }
     return {"violations": violations, "coverage": coverage}

@@ -9,6 +9,7 @@ from typing import Any, Collection, Iterator, Optional, TypeVar
 
 from checker.audit import Audit, run_backup
 from checker.capacity_changes import CapacityWriter
+from checker.event_feed import EventConsumer, export_events
 from checker.late_archive_checks import export_late_readings, sample_late_archive
 from checker.orders import OrderWriter
 from checker.plant_edits import RENAME_SUFFIX, PlantEditor
@@ -44,6 +45,7 @@ ACTIVITIES = (
     "capacities",
     "retention",
     "deletions",
+    "events",
 )
 
 _STATE_KINDS = ("analog", "fault", "running", "presence", "count")
@@ -91,7 +93,7 @@ class Workload:
         # False for a cluster that has yet to be upgraded.
         format_version = self._client.get_json("/v1/node")["format_version"]
         self._is_current = format_version >= 3
-        self._has_late_archive = format_version >= 5
+        self._has_late_archive_and_events = format_version >= 5
 
     def __enter__(self) -> "Workload":
         return self
@@ -145,6 +147,10 @@ class Workload:
         if self._deployment.plant and not self._sampled_objects:
             audit.verify_intervals()
             audit.simulate_history(self._deployment.plant, earlier_binary)
+        if "events" in self._activities:
+            audit.read_first_states(self._cold_objects | set(self._objects))
+            through = self._client.get_commit_point()
+            export_events(client, self.recorder, self._earliest_time, through)
         if "backup" in self._activities:
             audit.query_backup(self._backup_directory, self._asked_paths)
             shutil.rmtree(self._backup_directory)
@@ -246,7 +252,14 @@ class Workload:
                 workers.start_periodic(partial(step, reader), 0.1, delay)
         monitor = self.create_client("monitor")
         workers.start_periodic(lambda: monitor.send_request("GET", "/v1/status"), 0.5)
-        if self._has_late_archive:
+        if self._has_late_archive_and_events:
+            for _ in range(3 if "events" in self._activities else 0):
+                client = Client(self._deployment.endpoints)
+                consumer = EventConsumer(
+                    client, self.recorder, self._fork_generator(), self._earliest_time
+                )
+                follow = partial(consumer.follow_events, workers.stop_event)
+                workers.start_periodic(follow, 0.05)
             client = Client(self._deployment.endpoints)
             generator = random.Random(self._earliest_time)
             arguments = (client, self.recorder, generator, self._earliest_time)

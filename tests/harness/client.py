@@ -1,5 +1,6 @@
 """A keep-alive HTTP client for all nodes of a local or remote cluster."""
 
+import contextlib
 import http.client
 import json
 import re
@@ -10,7 +11,7 @@ import time
 from collections import defaultdict
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Any, Optional
+from typing import Any, Iterator, Optional
 from urllib.parse import urlsplit
 
 from local_cluster import parse_time, wait_until
@@ -109,6 +110,15 @@ class Client:
         if not reply.is_decided:
             self.select_next_node()
         return reply
+
+    @contextlib.contextmanager
+    def open_stream(
+        self, path: str, timeout: float
+    ) -> Iterator[http.client.HTTPResponse]:
+        """Sends a GET request; the caller need not read the whole response."""
+        with contextlib.closing(self._get_connection(self.node, timeout)) as connection:
+            connection.request("GET", path, headers=self._headers)
+            yield connection.getresponse()
 
     def select_next_node(self) -> None:
         self.node = (self.node + 1) % len(self.urls)

@@ -42,6 +42,7 @@ def test_guarantees_hold_during_plant_edits_and_backups(tmp_path):
     options += ("--activities", *ACTIVITIES)
     coverage = assert_guarantees_hold(tmp_path, ["kill", "pause", "wipe"], *options)
     assert coverage["revision_count"] > 1
+    assert coverage["followed_event_count"] > 0
     assert coverage["expired_query_count"] > 0
 
 

@@ -458,3 +458,37 @@ def test_rejects_hold_of_deleted_source(tmp_path, second, checks):
     run["deletion"].method = "DELETE"
     run["status23"].response["holding_sources"] = ["transient-0"]
     assert list_failed_checks(tmp_path, run, history) == checks
+
+
+EVENTS = [
+    {"cursor": "1", "type": "departed", "part": "p0"},
+    {"cursor": "2", "type": "entered", "part": "p2"},
+    {"cursor": "3", "type": "status", "status": "working"},
+]
+
+
+@pytest.mark.parametrize(
+    "exported, followed, checks",
+    [
+        ([0, 1, 2], [0, 1], set()),
+        ([0, 1, 2], [0, 2], {"N4 event order"}),
+        ([0, 1, 2], [0, 0, 1], {"N4 event order"}),
+        ([0, 1], [0, 1], {"N4 event states"}),
+        ([1, 2], [1, 2], {"N4 event states"}),
+        ([0, 1, 1, 2], [0], {"N4 event states"}),
+    ],
+    ids=["valid", "gap", "repeat", "no status", "no departure", "second entry"],
+)
+def test_checks_events(tmp_path, exported, followed, checks):
+    run, history = create_valid_run()
+    first = run["first_state"] = create_object_answer(31, "b", 1, "p0")
+    first.path = f"/v1/objects/b?at={9 * SECOND}"
+    first.response["time"] = format_time(9)
+    first.response["state"]["status"] = "blocked"
+    events = [event | {"object": "b", "time": format_time(10)} for event in EVENTS]
+    note = {"from": 9 * SECOND, "events": [events[index] for index in exported]}
+    run["export"] = create_exchange(31, "event_export", note, 0)
+    note = {"consumer": "c", "events": [events[index] for index in followed]}
+    run["feed_lines"] = create_exchange(31, "followed_events", note, 0)
+    run["feed_lines"].response["end"] = 31 * SECOND
+    assert list_failed_checks(tmp_path, run, history) == checks
