@@ -262,8 +262,8 @@ the stall, and that it ends when the two nodes return. We did not let two steady
 In 120036606 node 1 was relieved, but each wave still waited for it and took 270 ms. Three engines were short of memory and rolled back nine events
 for each committed one, and GVT advanced at 0.17 times real time. The step from 2.49 s to 8.56 s was too short for `split_slow_step`, which needs two
 segments plus 2 s in each part. It was committed at 64.9 s, 1.4 s after the deadline. A longer deadline would hide the fault: with the links slow
-for 150 s, the commit point advanced by only 16.5 s. `BulkStepsTest.ASlowStepOfMinimumLengthIsCommittedInParts` shows the undivided step; only the seed
-shows the slow GVT. A fix needs waves that skip a relieved node, or spans that end within a segment. Neither is a small change, and we attempted neither.
+for 150 s, the commit point advanced by only 16.5 s. Now a step starts only after GVT has gained 1 s on real time, and until then each wave
+commits its own progress (`BulkStepsTest.NoStepIsDueWhileGvtIsSlowerThanRealTime`). Spans that end within a segment would have changed the stored format.
 
 The same run had three more failures, so 6 of its 100,000 seeds failed.
 

@@ -16,6 +16,8 @@ constexpr Duration kMaxStepSegmentCount = 1024;
 constexpr Duration kMinStepDuration = 250 * kMillisecond;
 constexpr Duration kMaxStepDuration = 8 * kSecond;
 constexpr Duration kStepDurationPerMebibyte = 16 * kMillisecond;
+// Exceeds the advance of GVT in one slow wave.
+constexpr Duration kMinGain = kSecond;
 constexpr double kMaxStepGrowth = 8;
 constexpr std::size_t kMaxStepCount = 2;
 // Divides the limits of a step while a disk is nearly full.
@@ -44,6 +46,12 @@ bool BulkSteps::has_boundaries(const SegmentLayout& layout, LpIndex lp_count,
   return true;
 }
 
+bool BulkSteps::record_progress(Time final_time, Time running_time) {
+  const Duration lag = running_time - final_time;
+  max_lag_ = std::max(max_lag_, lag);
+  return max_lag_ - lag >= kMinGain;
+}
+
 std::optional<Time> BulkSteps::start_step(Time final_time, Time close_time,
                                           Time target_time, Time running_time) {
   TWINWARP_CHECK(!is_active() || close_time == end_times_.back());
@@ -52,6 +60,7 @@ std::optional<Time> BulkSteps::start_step(Time final_time, Time close_time,
       (is_active() && final_time < close_time)) {
     return std::nullopt;
   }
+  max_lag_ = running_time - final_time;
   first_start_time_ = std::min(first_start_time_, running_time);
   const int divisor = is_disk_nearly_full_ ? kNearlyFullDivisor : 1;
   const Duration max_length = std::max(min_length_, max_length_ / divisor);

@@ -24,6 +24,10 @@ class BulkSteps {
   // segment.
   bool has_boundaries(const SegmentLayout& layout, LpIndex lp_count,
                       Time close_time, Time target_time) const;
+  // Returns whether GVT has gained on the running time since the last step
+  // started. A step commits nothing until its end, so none should start while
+  // GVT is slower than real time. Call it regularly.
+  bool record_progress(Time final_time, Time running_time);
   // Shortens the later steps. A step that has started is written even if the
   // disk becomes full, so it must fit into the disk's reserve.
   void set_disk_nearly_full(bool is_nearly_full) {
@@ -46,6 +50,8 @@ class BulkSteps {
   const Duration max_step_duration_;
   bool is_disk_nearly_full_ = false;
   Time first_start_time_ = kMaxTime;
+  // The highest running time minus final time since the last step started.
+  Duration max_lag_ = kMinTime;
   std::deque<Time> end_times_;
   // Of the last step.
   Duration length_ = 0;

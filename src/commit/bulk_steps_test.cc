@@ -59,21 +59,23 @@ TEST_F(BulkStepsTest, AStepThatBecomesSlowIsCommittedInParts) {
   }
 }
 
-// The settings and the speed of GVT are those of simulator seed 120036606.
-// Known issue: Commit can lag by over 2 s.
-TEST_F(BulkStepsTest, ASlowStepOfMinimumLengthIsCommittedInParts) {
-  BulkSteps short_steps(2 * kSecond, std::size_t{1} << 20);
-  ASSERT_TRUE(short_steps.start_step(0, 0, kMinute, 0));
+// The speed of GVT is that of simulator seed 120036606.
+TEST_F(BulkStepsTest, NoStepIsDueWhileGvtIsSlowerThanRealTime) {
   Time running_time = 0;
-  for (Time final_time = 0;
-       !short_steps.take_written_step(final_time, kMaxTime);
-       final_time += 170 * kMillisecond) {
-    short_steps.split_slow_step(final_time, running_time);
-    running_time += kSecond;
-    ASSERT_LT(running_time, kMinute);
-  }
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(running_time, 30 * kSecond),
-                          "running_time");
+  Time final_time = 0;
+  // Each wave takes 270 ms.
+  const auto run_wave = [&](double speed) {
+    running_time += 270 * kMillisecond;
+    const bool was_due = steps.record_progress(final_time, running_time);
+    final_time += static_cast<Duration>(speed * 270 * kMillisecond);
+    return steps.record_progress(final_time, running_time) || was_due;
+  };
+  while (running_time < kMinute) ASSERT_FALSE(run_wave(0.17));
+  EXPECT_TRUE(run_wave(10));
+
+  const Time end_time =
+      steps.start_step(final_time, final_time, kHour, running_time).value();
+  while (final_time < end_time) ASSERT_FALSE(run_wave(0.9));
 }
 
 TEST_F(BulkStepsTest, ANearlyFullDiskLimitsTheLengthAndDurationOfSteps) {

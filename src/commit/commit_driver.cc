@@ -67,6 +67,8 @@ CommitDriver::CommitDriver(const NodeContext& context, Proposer& proposer,
       grants_(list_primaries(proposer.get_state().configuration()).size()) {}
 
 bool CommitDriver::advance_bulk_steps() {
+  const Time now = context_.get_running_time();
+  const bool is_gaining = bulk_steps_.record_progress(final_time_, now);
   // However short the epochs are, each advances the commit point.
   if (!waves_.empty() || final_time_ == initial_commit_time_) {
     return bulk_steps_.is_active();
@@ -77,10 +79,11 @@ bool CommitDriver::advance_bulk_steps() {
                                   get_target_time())) {
     return false;
   }
-  const Time now = context_.get_running_time();
   bulk_steps_.set_disk_nearly_full(report_ && report_->is_free_space_low());
-  if (const auto end_time = bulk_steps_.start_step(final_time_, close_time_,
-                                                   get_target_time(), now)) {
+  if (const auto end_time =
+          is_gaining ? bulk_steps_.start_step(final_time_, close_time_,
+                                              get_target_time(), now)
+                     : std::nullopt) {
     close_time_ = *end_time;
     start_wave();
   } else if (bulk_steps_.is_active() &&
