@@ -12,8 +12,8 @@
 namespace twinwarp {
 
 // Prepares a change of placement that no failure forces, such as a drain or a
-// join: the nodes that will gain LPs prefetch their tails while the epoch still
-// commits. This only shortens the next recovery, which does not depend on it.
+// join: the nodes that join open their connections while the epoch still
+// commits.
 class PlannedMove {
  public:
   // `proposer` has activated its epoch. `members` are expected in the next.
@@ -23,7 +23,7 @@ class PlannedMove {
               const std::set<NodeIndex>& drained_nodes);
 
   bool has_members(const std::vector<pb::Member>& members) const;
-  // Whether every prefetch has ended, successfully or not.
+  // Whether every connection attempt has ended, successfully or not.
   bool is_prepared() const { return pending_count_ == 0; }
 
  private:

@@ -1,5 +1,7 @@
 #include "history/reading_chunk.h"
 
+#include <utility>
+
 #include "base/check.h"
 #include "history/codec.h"
 #include "kernel/snapshot.h"
@@ -14,6 +16,27 @@ thread_local std::size_t cache_fill_count = 0;
 void ReadingTotals::add_reading(const Reading& reading) {
   digest += hash_reading(reading);
   resend_count += reading.value.is_resent() ? 1 : 0;
+}
+
+ReadingChunk ReadingChunk::share_chunk() const {
+  if (!packed_ && !shared_readings_) {
+    shared_readings_ =
+        std::make_shared<std::vector<Reading>>(std::exchange(readings_, {}));
+  }
+  ReadingChunk copy;
+  copy.shared_readings_ = shared_readings_;
+  copy.packed_ = packed_;
+  copy.totals_ = totals_;
+  return copy;
+}
+
+void ReadingChunk::end_sharing() {
+  const auto shared = std::exchange(shared_readings_, nullptr);
+  if (shared.use_count() == 1) {
+    readings_ = std::move(*shared);
+  } else {
+    readings_ = *shared;
+  }
 }
 
 void ReadingChunk::insert_reading(std::size_t index, const Reading& reading) {
@@ -44,18 +67,19 @@ const ReadingTotals& ReadingChunk::cache_totals() {
 std::size_t ReadingChunk::get_cache_fill_count() { return cache_fill_count; }
 
 void ReadingChunk::pack_in_place(Storage* storage) {
-  TWINWARP_CHECK(!packed_ && !readings_.empty());
+  const std::vector<Reading>& readings = get_readings();
+  TWINWARP_CHECK(!packed_ && !readings.empty());
   cache_totals();
   thread_local pb::Readings columns;
   columns.Clear();
-  for (const Reading& reading : readings_) append_reading(reading, columns);
+  for (const Reading& reading : readings) append_reading(reading, columns);
   std::string bytes = columns.SerializeAsString();
-  packed_ =
-      std::make_unique<Packed>(Packed{readings_.size(), readings_.back()});
-  if (storage != nullptr)
-    packed_->spilled_columns = storage->spill_bytes(bytes);
-  if (!packed_->spilled_columns) packed_->columns = std::move(bytes);
+  Packed packed{readings.size(), readings.back()};
+  if (storage != nullptr) packed.spilled_columns = storage->spill_bytes(bytes);
+  if (!packed.spilled_columns) packed.columns = std::move(bytes);
+  packed_ = std::make_shared<const Packed>(std::move(packed));
   readings_ = std::vector<Reading>();
+  shared_readings_.reset();
 }
 
 std::vector<Reading> ReadingChunk::decode_readings() const {

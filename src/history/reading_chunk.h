@@ -27,7 +27,8 @@ class ReadingChunk {
  public:
   ReadingChunk() = default;
   ReadingChunk(const ReadingChunk& other)
-      : readings_(other.packed_ ? other.decode_readings() : other.readings_) {}
+      : readings_(other.packed_ ? other.decode_readings()
+                                : other.get_readings()) {}
   ReadingChunk& operator=(const ReadingChunk& other) {
     return *this = ReadingChunk(other);
   }
@@ -35,16 +36,23 @@ class ReadingChunk {
   ReadingChunk& operator=(ReadingChunk&&) = default;
 
   const std::vector<Reading>& get_readings() const {
-    if (readings_.empty() && packed_) [[unlikely]]
-      fill_cache();
+    if (readings_.empty()) [[unlikely]] {
+      if (shared_readings_) return *shared_readings_;
+      if (packed_) fill_cache();
+    }
     return readings_;
   }
   std::vector<Reading>& modify_readings() {
+    if (shared_readings_) [[unlikely]]
+      end_sharing();
     get_readings();
     packed_.reset();
     totals_.reset();
     return readings_;
   }
+  // Returns a copy in constant time, for use on the same thread. The two share
+  // their memory until one is modified.
+  ReadingChunk share_chunk() const;
   // These two keep the cached totals.
   void insert_reading(std::size_t index, const Reading& reading);
   void append_chunk(ReadingChunk& next);
@@ -55,10 +63,10 @@ class ReadingChunk {
 
   // These do not decode.
   std::size_t size() const {
-    return packed_ ? packed_->reading_count : readings_.size();
+    return packed_ ? packed_->reading_count : get_readings().size();
   }
   const Reading& back() const {
-    return packed_ ? packed_->last_reading : readings_.back();
+    return packed_ ? packed_->last_reading : get_readings().back();
   }
   bool is_packed() const { return packed_ != nullptr; }
   // The memory in use. Requires: is_packed().
@@ -91,10 +99,13 @@ class ReadingChunk {
   };
 
   void fill_cache() const;
+  void end_sharing();
 
   // While packed, this is the cache and may be empty.
   mutable std::vector<Reading> readings_;
-  mutable std::unique_ptr<Packed> packed_;
+  // If not null, it replaces readings_, and the chunk is not packed.
+  mutable std::shared_ptr<std::vector<Reading>> shared_readings_;
+  std::shared_ptr<const Packed> packed_;
   std::optional<ReadingTotals> totals_;
 };
 

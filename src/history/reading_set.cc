@@ -167,6 +167,27 @@ std::pair<ReadingSet::const_iterator, bool> ReadingSet::insert(
   return {{&*chunk, index}, true};
 }
 
+void ReadingSet::append_shared(const ReadingSet& source, const_iterator first,
+                               const_iterator last) {
+  bool has_packed_chunk = false;
+  while (first != last) {
+    if (first.index_ > 0 || first.chunk_ == last.chunk_) {
+      insert(*first++);
+      continue;
+    }
+    has_packed_chunk |= first.chunk_->is_packed();
+    size_ = size() + first.chunk_->size();
+    chunks_.push_back(first.chunk_++->share_chunk());
+  }
+  if (!has_packed_chunk) return;
+  for (const auto& [sensor, times] : source.packed_times_) {
+    auto& [first_time, last_time] =
+        packed_times_.try_emplace(sensor, times).first->second;
+    first_time = std::min(first_time, times.first);
+    last_time = std::max(last_time, times.second);
+  }
+}
+
 std::size_t ReadingSet::erase(const Reading& key) {
   const const_iterator found = find(key);
   if (found == end()) return 0;

@@ -99,6 +99,10 @@ class ReadingSet {
   void insert(Iterator first, Iterator last) {
     for (; first != last; ++first) insert(*first);
   }
+  // Appends the readings [first, last) of `source`, which follow all of this
+  // set, and shares their whole chunks; see ReadingChunk::share_chunk.
+  void append_shared(const ReadingSet& source, const_iterator first,
+                     const_iterator last);
   void clear() { *this = {}; }
   std::size_t erase(const Reading& key);
   // Erases [begin(), last). Returns the whole chunks in it, since freeing

@@ -173,6 +173,16 @@ bool SegmentEncoder::encode_part(const Segment& segment) {
   return true;
 }
 
+bool SegmentEncoder::skip_part(const Segment& segment) {
+  if (++part_count_ % kMaxUnpackedPartCount == 0)
+    segment.readings.drop_caches();
+  const auto [first, last] = get_remaining_readings(segment);
+  const auto end = first.skip_readings(kPartReadingCount, last);
+  if (end == last) return false;
+  last_encoded_reading_ = *std::prev(end);
+  return true;
+}
+
 std::string SegmentEncoder::encode_reading_part(const Segment& segment) {
   const auto [first, last] = get_remaining_readings(segment);
   auto end = first;

@@ -41,6 +41,8 @@ class SegmentEncoder {
 
   // Returns false, and does nothing, if less than a full part remains.
   bool encode_part(const Segment& segment);
+  // Omits the readings of one part. Returns false, like encode_part.
+  bool skip_part(const Segment& segment);
   std::string_view get_frames() const { return encoded_; }
   // Returns the frames so far, which finish_encoding then omits.
   std::string take_frames() { return std::exchange(encoded_, {}); }

@@ -38,7 +38,8 @@ bool SegmentSealer::seal_part(const Segment& tail, Storage* spill_storage) {
   if (spill_storage != nullptr)
     encoder_.limit_reservation(2 * kSpilledPieceBytes);
   const auto first = encoder_.get_remaining_readings(tail).first;
-  if (!encoder_.encode_part(tail)) return false;
+  if (!(is_discarding_ ? encoder_.skip_part(tail) : encoder_.encode_part(tail)))
+    return false;
   apply_readings({first, encoder_.get_remaining_readings(tail).first});
   if (spill_storage != nullptr &&
       encoder_.get_frames().size() >= kSpilledPieceBytes) {
@@ -56,7 +57,7 @@ SegmentSealer::Result SegmentSealer::finish_sealing(Segment& tail,
   const ReadingRange remaining = encoder_.get_remaining_readings(tail);
   apply_readings(remaining);
   if (span != nullptr) tail.packed_history = span->history();
-  std::string encoded = encoder_.finish_encoding(tail);
+  std::string encoded = is_discarding_ ? "" : encoder_.finish_encoding(tail);
   // Also frees the buffer.
   std::string().swap(tail.packed_history);
   tail.checkpoint = {span != nullptr

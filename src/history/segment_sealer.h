@@ -25,6 +25,10 @@ class SegmentSealer {
                 int compression_level = kDefaultCompressionLevel,
                 const pb::Span* span = nullptr);
 
+  // Only moves the checkpoint, and leaves Result::encoded empty. Must precede
+  // the first step.
+  void discard_history() { is_discarding_ = true; }
+
   // Returns false, and does nothing, if only finish_sealing remains.
   // The frames of a large segment move to `spill_storage`, unless it is null.
   bool seal_part(const Segment& tail, Storage* spill_storage = nullptr);
@@ -45,6 +49,7 @@ class SegmentSealer {
 
   SegmentEncoder encoder_;
   SpilledPrefix prefix_;
+  bool is_discarding_ = false;
   // Both include the readings that are encoded so far.
   std::uint64_t reading_digest_;
   std::vector<Reading> last_readings_;

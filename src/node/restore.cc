@@ -287,6 +287,7 @@ class HistoryWriter {
     *reset.mutable_readings() = create_gap_readings(model_, tail, time_);
     reset.set_epoch(kRestoredEpoch);
     reset.set_covered_time(time_);
+    reset.set_final_time(time_);
     reset.set_tail(encode_segment(tail, time_));
     return absl::OkStatus();
   }

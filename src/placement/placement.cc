@@ -199,6 +199,16 @@ std::vector<LpIndex> list_replica_lps(const pb::Configuration& configuration,
   return lps;
 }
 
+std::vector<LpIndex> list_witness_lps(const pb::Configuration& configuration,
+                                      NodeIndex node) {
+  std::vector<LpIndex> lps;
+  for (int lp = 0; lp < configuration.lps_size(); ++lp) {
+    if (std::ranges::count(configuration.lps(lp).witnesses(), node) > 0)
+      lps.push_back(lp);
+  }
+  return lps;
+}
+
 void place_lps(const pb::Configuration& previous,
                const std::set<NodeIndex>& drained_nodes, LpIndex lp_count,
                std::uint32_t replica_count, pb::Configuration& next) {

@@ -38,6 +38,8 @@ std::vector<LpIndex> list_primary_lps(const pb::Configuration& configuration,
 std::set<NodeIndex> list_primaries(const pb::Configuration& configuration);
 std::vector<LpIndex> list_replica_lps(const pb::Configuration& configuration,
                                       NodeIndex node);
+std::vector<LpIndex> list_witness_lps(const pb::Configuration& configuration,
+                                      NodeIndex node);
 
 // Fills next.lps, given next.members. An LP keeps its home node unless nodes
 // were added or drained. Its replicas are the first `replica_count` active

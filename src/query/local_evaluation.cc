@@ -121,7 +121,10 @@ void LocalEvaluation::run_step() {
     return post_step();
   }
   if (replica != nullptr && id < replica->id) return scan_sealed_segment();
+  // A replica that is being replaced by a copy does not seal its spans.
   if (replica != nullptr && id == replica->id &&
+      (replica->spans.empty() ||
+       replica->spans.front().begin_time() >= item_.arguments.to) &&
       replica->has_history(header_.commit(), item_.arguments.to)) {
     return scan_tail(*replica);
   }
@@ -132,9 +135,9 @@ void LocalEvaluation::run_step() {
 
 void LocalEvaluation::scan_tail(const Replica& replica) {
   // A recovery may have moved the entries that an earlier step did not reach.
-  if (item_.tail_epoch != replica.synced_epoch) {
+  if (item_.tail_reset_count != replica.reset_count) {
     item_ = {item_.id, item_.arguments};
-    item_.tail_epoch = replica.synced_epoch;
+    item_.tail_reset_count = replica.reset_count;
   }
   scan_decoded_part(replica.tail);
 }

@@ -37,7 +37,7 @@ class LocalEvaluation {
     bool is_scanned = false;
     bool is_loading = false;
     // The source is one of these three.
-    std::optional<std::uint64_t> tail_epoch;
+    std::optional<std::uint64_t> tail_reset_count;
     std::unique_ptr<EncodedSegmentScan> encoded_scan;
     std::shared_ptr<const Segment> loaded_segment;
     SegmentScan scan;

@@ -36,13 +36,14 @@ HistoryMaintainer::HistoryMaintainer(const NodeContext& context,
       segments_(segments),
       loader_(loader),
       scrubber_(scrubber),
-      lps_(list_replica_lps(view.configuration, context.get_index())) {
+      lps_(list_replica_lps(view.configuration, context.get_index())),
+      witness_lps_(list_witness_lps(view.configuration, context.get_index())) {
+  std::ranges::merge(lps_, witness_lps_, std::back_inserter(member_lps_));
   replicas.assign_missing_ids();
   for (LpIndex lp = 0; lp < context.model.lp_count; ++lp) {
-    const Replica* replica = replicas.find_replica(lp);
-    if (replica != nullptr &&
-        replica->synced_epoch < view.configuration.epoch()) {
-      retire_replica(
+    if (replicas.find_replica(lp) != nullptr &&
+        !std::ranges::binary_search(member_lps_, lp)) {
+      seal_former_tail(
           lp, replicas.find_epoch_end(lp, view.configuration.epoch_ends()));
     }
   }
@@ -64,32 +65,32 @@ void HistoryMaintainer::tick(bool is_history_complete) {
     copy_next_segments();
   }
   expire_segments();
+  replicas_.log_idle_tail();
   update_warnings();
   if (!is_history_complete) return;
-  release_segments();
+  release_history();
 }
 
-// The complete segments may be the last copies, and are durable before the
-// drop. The rest was durable on all replicas of the next epoch before its
-// activation.
-void HistoryMaintainer::retire_replica(LpIndex lp, const pb::CommitPoint& end) {
-  if (!replicas_.has_complete_segment(lp, end)) {
-    return replicas_.drop_replica(lp);
-  }
+// The complete segments may be the last copies.
+void HistoryMaintainer::seal_former_tail(LpIndex lp,
+                                         const pb::CommitPoint& end) {
+  if (!replicas_.has_complete_segment(lp, end))
+    return former_lps_.push_back(lp);
   context_.tasks.post_task(WorkClass::kReadings,
                            lifetime_.guard_callback([this, lp, end] {
                              replicas_.advance_sealing(lp, end);
-                             retire_replica(lp, end);
+                             seal_former_tail(lp, end);
                            }));
 }
 
 void HistoryMaintainer::seal_next_lp(int unsynced_count) {
   is_sealing_ = false;
   sealing_step_count_ = 0;
-  for (std::size_t count = 0; count < lps_.size() && !is_sealing_; ++count) {
-    seal_position_ = (seal_position_ + 1) % lps_.size();
-    is_sealing_ =
-        replicas_.has_sealing_step(lps_[seal_position_], view_.commit_point);
+  for (std::size_t count = 0; count < member_lps_.size() && !is_sealing_;
+       ++count) {
+    seal_position_ = (seal_position_ + 1) % member_lps_.size();
+    is_sealing_ = replicas_.has_sealing_step(member_lps_[seal_position_],
+                                             view_.commit_point);
   }
   if (is_sealing_) post_sealing_step(view_.commit_point, unsynced_count);
 }
@@ -101,8 +102,8 @@ void HistoryMaintainer::continue_sealing(const pb::CommitPoint& commit,
   constexpr int kStepsPerTick = 2;
   if (++sealing_step_count_ % kStepsPerTick != 0 ||
       !context_.storage.is_pacing() || view_.flow ||
-      replicas_.find_replica(lps_[seal_position_])->tail.readings.size() <
-          kMinPacedReadingCount) {
+      replicas_.find_replica(member_lps_[seal_position_])
+              ->tail.readings.size() < kMinPacedReadingCount) {
     return post_sealing_step(commit, unsynced_count);
   }
   context_.tasks.schedule_timer(
@@ -116,7 +117,7 @@ void HistoryMaintainer::post_sealing_step(const pb::CommitPoint& commit,
   context_.tasks.post_task(
       WorkClass::kReadings,
       lifetime_.guard_callback([this, commit, unsynced_count] {
-        if (replicas_.advance_sealing(lps_[seal_position_], commit)) {
+        if (replicas_.advance_sealing(member_lps_[seal_position_], commit)) {
           return continue_sealing(commit, unsynced_count);
         }
         if (unsynced_count + 1 < kMaxUnsyncedLpCount) {
@@ -129,17 +130,35 @@ void HistoryMaintainer::post_sealing_step(const pb::CommitPoint& commit,
 
 SegmentIndexSet HistoryMaintainer::find_missing(LpIndex lp,
                                                 SegmentIndex begin) const {
+  const Replica* replica = replicas_.find_replica(lp);
+  if (replica == nullptr) return {};
   const SegmentId first_retained = context_.get_layout().find_segment(
       lp, view_.get_retention_floor(context_.get_settings()));
   return segments_.find_missing(lp, std::max(begin, first_retained.index),
-                                replicas_.find_replica(lp)->id.index);
+                                replica->id.index);
 }
 
 void HistoryMaintainer::count_missing() {
   unverified_count_ = scrubber_.count_unverified_segments();
   const std::uint64_t previous_count =
       std::exchange(missing_count_, segments_.get_unsynced_copy_count());
-  for (const LpIndex lp : lps_) missing_count_ += find_missing(lp, 0).size();
+  for (const LpIndex lp : member_lps_) {
+    const Replica* replica = replicas_.find_replica(lp);
+    if (replica == nullptr ||
+        !replica->has_records(view_.configuration.epoch(), 0))
+      ++missing_count_;
+  }
+  for (const LpIndex lp : lps_) {
+    const SegmentIndexSet missing = find_missing(lp, 0);
+    missing_count_ += missing.size();
+    if (replicas_.find_replica(lp) == nullptr ||
+        segments_.has_unsynced_segment(lp))
+      continue;
+    replicas_.set_missing_end_time(
+        lp, missing.empty() ? kMinTime
+                            : context_.get_layout().get_end_time(
+                                  {lp, boost::icl::last(missing)}));
+  }
   if (missing_count_ != previous_count) span_begins_.clear();
 }
 
@@ -216,13 +235,24 @@ void HistoryMaintainer::expire_segments() {
 }
 
 // The first call also erases the files that a damaged list does not name.
-void HistoryMaintainer::release_segments() {
+void HistoryMaintainer::release_history() {
+  for (const LpIndex lp : std::exchange(former_lps_, {}))
+    replicas_.drop_replica(lp);
+  std::vector<LpIndex> kept_lps = member_lps_;
+  // A replica may have fallen behind since the reports.
+  std::erase_if(kept_lps, [this](LpIndex lp) {
+    const Replica* replica = replicas_.find_replica(lp);
+    return replica != nullptr && replica->role == LogRole::kWitness &&
+           replica->replicated_interval.begin_time() == kMinTime &&
+           replica->replicated_interval.end_time() >=
+               replica->tail.checkpoint.snapshot.time;
+  });
   if (std::exchange(has_released_, true) &&
-      std::ranges::includes(lps_, segments_.list_lps())) {
+      std::ranges::includes(kept_lps, segments_.list_lps())) {
     return;
   }
   LpIndex begin = 0;
-  for (const LpIndex lp : lps_) {
+  for (const LpIndex lp : kept_lps) {
     if (begin < lp) segments_.release_segments(begin, lp);
     begin = lp + 1;
   }

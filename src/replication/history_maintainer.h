@@ -19,15 +19,15 @@ namespace twinwarp {
 // ones, and deletes those that are expired or belong elsewhere.
 class HistoryMaintainer {
  public:
-  // view.configuration is the epoch's. Seals and drops the replicas of earlier
-  // epochs.
+  // view.configuration is the epoch's. Seals the tails of a former member.
   HistoryMaintainer(const NodeContext& context, const ClusterView& view,
                     ReplicaStore& replicas, SegmentStore& segments,
                     SegmentLoader& loader, Scrubber& scrubber);
 
-  // `is_history_complete`: no replica of this epoch lacks a segment.
+  // `is_history_complete`: no member of this epoch lacks a segment or a tail.
   void tick(bool is_history_complete);
 
+  // Includes the tails that lack the start record of this epoch.
   std::uint64_t get_missing_count() const { return missing_count_; }
   // The missing segments that every participant has lacked for some seconds.
   std::uint64_t get_lost_count() const;
@@ -38,7 +38,7 @@ class HistoryMaintainer {
   const std::vector<std::string>& get_warnings() const { return warnings_; }
 
  private:
-  void retire_replica(LpIndex lp, const pb::CommitPoint& end);
+  void seal_former_tail(LpIndex lp, const pb::CommitPoint& end);
   void seal_next_lp(int unsynced_count);
   void continue_sealing(const pb::CommitPoint& commit, int unsynced_count);
   void post_sealing_step(const pb::CommitPoint& commit, int unsynced_count);
@@ -49,7 +49,7 @@ class HistoryMaintainer {
   // Moves next_index_ past the missing segments of the returned one's file.
   std::optional<SegmentId> take_next_missing();
   void expire_segments();
-  void release_segments();
+  void release_history();
   void update_warnings();
   void add_unavailable_warning();
 
@@ -59,12 +59,17 @@ class HistoryMaintainer {
   SegmentStore& segments_;
   SegmentLoader& loader_;
   Scrubber& scrubber_;
+  // Of which this node is a replica, a witness, and either.
   const std::vector<LpIndex> lps_;
+  const std::vector<LpIndex> witness_lps_;
+  std::vector<LpIndex> member_lps_;
+  // Other LPs, whose tails have no complete segment left.
+  std::vector<LpIndex> former_lps_;
   Time next_scan_time_ = 0;
   bool is_sealing_ = false;
   // Of the LP at seal_position_.
   int sealing_step_count_ = 0;
-  // In lps_, of the LP that was chosen last for sealing.
+  // In member_lps_, of the LP that was chosen last for sealing.
   std::size_t seal_position_ = 0;
   std::uint64_t missing_count_ = 0;
   std::uint64_t unverified_count_ = 0;

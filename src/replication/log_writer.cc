@@ -11,18 +11,50 @@ namespace twinwarp {
 
 LogWriter::LogWriter(const NodeContext& context,
                      const pb::Configuration& configuration,
-                     ReplicaStore& replicas, PeerMonitor& monitor)
+                     const pb::RecoveryTarget& target, ReplicaStore& replicas)
     : context_(context),
-      epoch_(configuration.epoch()),
       replicas_(replicas),
-      monitor_(monitor),
       lp_groups_(context.model.lp_count) {
+  std::map<std::vector<NodeIndex>, QuorumLog::Options> logs;
   for (const LpIndex lp :
        list_primary_lps(configuration, context.get_index())) {
-    const auto& nodes = get_replicas(configuration, lp);
-    lp_groups_[lp] = &groups_[{nodes.begin() + 1, nodes.end()}];
-    lp_groups_[lp]->lps.push_back(lp);
+    std::vector<NodeIndex> members = list_log_members(configuration, lp);
+    lp_groups_[lp] = &groups_[members];
+    pb::SyncRequest& start = logs[std::move(members)].start;
+    start.add_lps(lp);
+    start.add_reading_digests(
+        replicas.summarize_tail(lp, target.previous()).reading_digest());
   }
+  for (auto& [members, options] : logs) {
+    *options.start.mutable_target() = target;
+    options.start.set_primary(context.get_index());
+    options.start.set_primary_incarnation(context.self.incarnation());
+    *options.start.mutable_epoch_ends() = configuration.epoch_ends();
+    options.quorum_size = context.get_replica_count();
+    for (const NodeIndex node : members) {
+      options.members.push_back(
+          {node, find_member(configuration, node)->incarnation(),
+           options.members.size() >= context.get_replica_count()});
+    }
+    // The send queues have a quarter of the budget.
+    options.max_retained_bytes = context.memory_budget_bytes / 32 / logs.size();
+    options.on_progress = std::bind_front(&LogWriter::finish_writes, this);
+    writes_.push_back({.log = &groups_.at(members).log.emplace(
+                           context, replicas, std::move(options)),
+                       .first_time = kMinTime});
+  }
+}
+
+void LogWriter::tick() {
+  if (!status_.ok()) return;
+  for (auto& [members, group] : groups_) group.log->tick();
+}
+
+std::vector<NodeIndex> LogWriter::list_stalled_members(Duration timeout) const {
+  std::vector<NodeIndex> nodes;
+  for (const auto& [members, group] : groups_)
+    group.log->list_stalled_members(timeout, nodes);
+  return nodes;
 }
 
 void LogWriter::write_readings(const ReadingSet& readings) {
@@ -30,11 +62,8 @@ void LogWriter::write_readings(const ReadingSet& readings) {
     const LpIndex lp = context_.model.get_sensor_lp(reading.sensor);
     append_reading(reading, *get_append(lp).mutable_readings());
   }
-  for (auto& [backups, group] : groups_) {
-    if (group.append.has_readings()) {
-      send_append(backups, std::exchange(group.append, {}),
-                  readings.begin()->time);
-    }
+  for (auto& [members, group] : groups_) {
+    if (group.append.has_readings()) send_append(group, readings.begin()->time);
   }
 }
 
@@ -45,13 +74,12 @@ void LogWriter::write_batch(Time first_time, Time covered_time) {
   position.set_batch_count(batch_count_ + 1);
   position.set_commit_time(replicas_.get_commit_time());
   std::size_t remaining_count = groups_.size();
-  for (auto& [backups, group] : groups_) {
+  for (auto& [members, group] : groups_) {
     if (--remaining_count == 0) ++batch_count_;
-    group.append.mutable_covered_lps()->Add(group.lps.begin(), group.lps.end());
     group.append.set_covered_time(covered_time);
     *group.append.mutable_position() = position;
     group.change_encoder = {};
-    send_append(backups, std::exchange(group.append, {}), first_time);
+    send_append(group, first_time);
   }
 }
 
@@ -89,49 +117,34 @@ void LogWriter::await_durable_before(Time time, StatusCallback done) {
   last->waiters.push_back(std::move(done));
 }
 
-void LogWriter::send_append(const std::vector<NodeIndex>& backups,
-                            pb::Append append, Time first_time) {
+void LogWriter::send_append(Group& group, Time first_time) {
+  pb::Append append = std::exchange(group.append, {});
   if (!status_.ok()) return;
-  append.set_epoch(epoch_);
-  Write& write = writes_.emplace_back(Write{
-      first_time, batch_count_, backups.size() + 1, append.ByteSizeLong()});
-  undurable_bytes_ += write.byte_count;
-  for (const NodeIndex node : backups) {
-    context_.messenger.call_peer<pb::Empty>(
-        node, Lane::kLive, append, context_.extend_timeout(kAppendTimeout),
-        lifetime_.guard_callback(
-            [this, node, &write](const absl::StatusOr<pb::Empty>& reply) {
-              if (!reply.ok()) return fail_writes(node, reply.status());
-              monitor_.record_reply(node);
-              finish_copy(write);
-            }));
-  }
-  replicas_.append_history(std::move(append));
-  replicas_.await_durable(
-      lifetime_.guard_callback([this, &write] { finish_copy(write); }));
+  const std::size_t byte_count = group.log->append_record(std::move(append));
+  writes_.push_back({&*group.log, group.log->get_last_index(), first_time,
+                     batch_count_, byte_count});
+  undurable_bytes_ += byte_count;
 }
 
-void LogWriter::finish_copy(Write& write) {
-  --write.awaited_count;
-  while (!writes_.empty() && writes_.front().awaited_count == 0) {
+void LogWriter::finish_writes(const absl::Status& status) {
+  if (!status_.ok()) return;
+  if (!status.ok()) {
+    status_ = absl::UnavailableError(
+        fmt::format("node {} cannot write to its log: {}", context_.get_index(),
+                    std::string(status.message())));
+    for (Write& write : writes_) {
+      for (const StatusCallback& done : std::exchange(write.waiters, {}))
+        done(status_);
+    }
+    return;
+  }
+  while (!writes_.empty() &&
+         writes_.front().log->is_durable(writes_.front().record_index)) {
     const auto waiters = std::move(writes_.front().waiters);
     durable_batch_count_ = writes_.front().batch_count;
     undurable_bytes_ -= writes_.front().byte_count;
     writes_.pop_front();
     for (const StatusCallback& done : waiters) done(absl::OkStatus());
-  }
-}
-
-void LogWriter::fail_writes(NodeIndex node, const absl::Status& error) {
-  // A replica that refuses is in a later epoch, or fails the next ping.
-  if (absl::IsUnavailable(error)) monitor_.suspect_peer(node);
-  status_ = absl::UnavailableError(
-      fmt::format("node {} cannot write to its replica: {}",
-                  context_.get_index(), std::string(error.message())));
-  for (Write& write : writes_) {
-    for (const StatusCallback& done : std::exchange(write.waiters, {})) {
-      done(status_);
-    }
   }
 }
 

@@ -3,26 +3,30 @@
 #include <cstddef>
 #include <deque>
 #include <map>
-#include <memory>
-#include <span>
+#include <optional>
 #include <vector>
 
-#include "base/lifetime.h"
 #include "history/change_codec.h"
 #include "kernel/time_warp_engine.h"
-#include "membership/peer_monitor.h"
-#include "replication/replica_store.h"
+#include "replication/quorum_log.h"
 
 namespace twinwarp {
 
-// Writes the history of a primary's LPs to all their replicas, for one epoch.
-// Writes complete in order, and none completes after one has failed.
+// Writes the readings and the history of a primary's LPs to their logs, for one
+// epoch. A write is durable on any three members. Writes complete in order.
 class LogWriter : public TentativeSink {
  public:
+  // The first write is the start record, which this node's replicas must have.
   LogWriter(const NodeContext& context, const pb::Configuration& configuration,
-            ReplicaStore& replicas, PeerMonitor& monitor);
+            const pb::RecoveryTarget& target, ReplicaStore& replicas);
 
-  // An error once a write has failed; only a new epoch repairs that.
+  void tick();
+  // The members that have lacked a record for `timeout` without progress. A
+  // member that copies tails is among them. May have duplicates.
+  std::vector<NodeIndex> list_stalled_members(Duration timeout) const;
+
+  // An error once a member is known to be in a later epoch. No write completes
+  // from then on.
   const absl::Status& get_status() const { return status_; }
 
   // Both write the local replicas at once.
@@ -44,8 +48,8 @@ class LogWriter : public TentativeSink {
     get_append(span.lp()).add_spans()->Swap(&span);
   }
 
-  // Calls `done`, possibly at once, when all writes so far are durable on every
-  // replica or one has failed.
+  // Calls `done`, possibly at once, when all writes so far are durable or
+  // get_status has an error.
   void await_durable(StatusCallback done) {
     await_durable_before(kMaxTime, std::move(done));
   }
@@ -53,43 +57,38 @@ class LogWriter : public TentativeSink {
   void await_durable_before(Time time, StatusCallback done);
 
  private:
-  // The LPs that have the same replicas.
+  // The LPs that have the same members.
   struct Group {
-    std::vector<LpIndex> lps;
+    std::optional<QuorumLog> log;
     pb::Append append;
     // For append.changes.
     ChangeEncoder change_encoder;
   };
   struct Write {
+    const QuorumLog* log = nullptr;
+    std::uint64_t record_index = 0;
     // The earliest time that it changes.
     Time first_time = 0;
     // The batches that are complete with it.
     std::uint64_t batch_count = 0;
-    std::size_t awaited_count = 0;
     std::size_t byte_count = 0;
     std::vector<StatusCallback> waiters;
   };
 
   pb::Append& get_append(LpIndex lp) { return lp_groups_[lp]->append; }
-  void send_append(const std::vector<NodeIndex>& backups, pb::Append append,
-                   Time first_time);
-  void finish_copy(Write& write);
-  void fail_writes(NodeIndex node, const absl::Status& error);
+  void send_append(Group& group, Time first_time);
+  void finish_writes(const absl::Status& status);
 
   const NodeContext& context_;
-  const std::uint64_t epoch_;
   ReplicaStore& replicas_;
-  PeerMonitor& monitor_;
-  // Keyed by the other replicas.
+  // Keyed by the members.
   std::map<std::vector<NodeIndex>, Group> groups_;
   std::vector<Group*> lp_groups_;
-  // References to elements stay valid: it changes only at its ends.
   std::deque<Write> writes_;
   std::uint64_t batch_count_ = 0;
   std::uint64_t durable_batch_count_ = 0;
   std::size_t undurable_bytes_ = 0;
   absl::Status status_;
-  Lifetime lifetime_;
 };
 
 }  // namespace twinwarp

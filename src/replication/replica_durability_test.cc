@@ -58,12 +58,9 @@ struct ReplicaNode : Clock, Network {
   std::size_t get_queued_bytes(NodeIndex, Lane) const override { return 0; }
 
   void install_empty_replica(LpIndex lp) {
-    pb::Reset reset;
-    reset.set_lp(lp);
-    reset.set_epoch(1);
-    reset.set_tail(
-        encode_segment({.checkpoint = {{.objects = {{lp, ""}}}}}, 0));
-    replicas->install_replica(std::move(reset));
+    replicas->record_epoch(1);
+    replicas->start_log(
+        lp, 0, encode_segment({.checkpoint = {{.objects = {{lp, ""}}}}}, 0));
   }
 
   // Appends a commit batch that changes the object of `lp`.
@@ -72,7 +69,7 @@ struct ReplicaNode : Clock, Network {
     pb::Append append;
     ChangeEncoder().append_state(time, lp, std::to_string(time),
                                  *append.mutable_changes());
-    append.add_covered_lps(lp);
+    append.add_lps(lp);
     append.set_covered_time(time);
     replicas->append_history(std::move(append));
   }
@@ -223,7 +220,7 @@ TEST_F(ReplicaDurabilityTest, ARunningNodeRewritesItsTailsWhenDamageIsFound) {
   }
 }
 
-TEST_F(ReplicaDurabilityTest, ALogGapIsRememberedUntilTheNextInstallation) {
+TEST_F(ReplicaDurabilityTest, ALogGapIsRememberedUntilTheNextEpoch) {
   run_steps(3);
   const auto has_log_gap = [](const ReplicaNode& source) {
     const ReplicaNode restarted(1, source.storage.entries);
@@ -232,14 +229,11 @@ TEST_F(ReplicaDurabilityTest, ALogGapIsRememberedUntilTheNextInstallation) {
   EXPECT_FALSE(has_log_gap(node));
   node.storage.entries.erase(encode_key('l', {2}));
   ReplicaNode damaged(1, node.storage.entries);
-  pb::Reset page;
-  page.set_epoch(1);
-  damaged.replicas->extend_replica(page);
   damaged.sync_log();
   EXPECT_TRUE(has_log_gap(damaged));
 
-  page.set_epoch(2);
-  damaged.replicas->install_replica(page);
+  damaged.replicas->record_epoch(2);
+  damaged.replicas->start_log(0, 0);
   damaged.sync_log();
 
   EXPECT_FALSE(has_log_gap(damaged));
@@ -248,12 +242,11 @@ TEST_F(ReplicaDurabilityTest, ALogGapIsRememberedUntilTheNextInstallation) {
 TEST_F(ReplicaDurabilityTest, KeepsATailUntilTheGenesisHasItsVersion) {
   pb::VersionSwitch& version_switch = *node.genesis.add_switches();
   version_switch.set_time(kStep);
-  pb::Reset reset;
-  reset.set_covered_time(kStep);
-  reset.set_tail(encode_segment(
-      {.checkpoint = {{.time = kStep, .objects = {{0, ""}}}}, .version = 1},
-      kStep));
-  node.replicas->install_replica(std::move(reset));
+  node.replicas->start_log(
+      0, kStep,
+      encode_segment(
+          {.checkpoint = {{.time = kStep, .objects = {{0, ""}}}}, .version = 1},
+          kStep));
   node.append_step(0);
   node.sync_log();
 

@@ -10,22 +10,29 @@ namespace {
 // Logging a reading costs about as much as this many bytes of a span.
 constexpr std::size_t kSpanBytesPerReading = 32;
 
-void free_in_steps(std::vector<ReadingChunk> chunks, TaskQueue& tasks) {
+void free_chunks(std::vector<ReadingChunk> chunks, TaskQueue& tasks) {
   constexpr std::size_t kStepChunkCount = 256;
   if (chunks.size() <= kStepChunkCount) return;
   tasks.post_task(WorkClass::kReadings,
                   [chunks = std::move(chunks), &tasks]() mutable {
                     chunks.resize(chunks.size() - kStepChunkCount);
-                    free_in_steps(std::move(chunks), tasks);
+                    free_chunks(std::move(chunks), tasks);
                   });
 }
 
 }  // namespace
 
+void ReplicaStore::free_in_steps(std::vector<ReadingChunk> chunks) {
+  free_chunks(std::move(chunks), context_.tasks);
+}
+
 bool ReplicaStore::has_span_through(Time time) const {
-  return std::ranges::any_of(replicas_, [time](const auto& replica) {
-    return replica && !replica->spans.empty() &&
-           replica->spans.front().end_time() <= time;
+  return std::ranges::any_of(replicas_, [this, time](const auto& replica) {
+    return replica && replica->has_records(get_epoch(), 0) &&
+           !replica->spans.empty() &&
+           replica->spans.front().end_time() <=
+               (replica->role == LogRole::kPrimary ? time
+                                                   : replica->final_time);
   });
 }
 
@@ -55,9 +62,40 @@ Time ReplicaStore::get_sealing_time(const Replica& replica) const {
 bool ReplicaStore::has_complete_segment(LpIndex lp,
                                         const pb::CommitPoint& commit) const {
   const Replica* replica = find_replica(lp);
-  if (replica == nullptr) return false;
+  if (replica == nullptr || copies_.contains(lp)) return false;
   const Time end_time = get_sealing_time(*replica);
-  return end_time <= commit.time() && replica->has_history(commit, end_time);
+  return end_time <= std::max(commit.time(), replica->final_time) &&
+         replica->has_history(commit, end_time) &&
+         !awaits_replication(*replica);
+}
+
+bool ReplicaStore::is_first_segment_replicated(const Replica& replica) const {
+  const pb::StoredInterval& interval = replica.replicated_interval;
+  return replica.role == LogRole::kWitness &&
+         interval.begin_time() <= replica.tail.checkpoint.snapshot.time &&
+         get_sealing_time(replica) <= interval.end_time();
+}
+
+// A witness stores a segment only if a replica lags. The next commit waits for
+// the sealing of a span.
+bool ReplicaStore::awaits_replication(const Replica& replica) const {
+  return replica.role == LogRole::kWitness &&
+         replica.synced_epoch == get_epoch() && replica.spans.empty() &&
+         !replica.sealer && !is_first_segment_replicated(replica) &&
+         replica.final_time <
+             get_sealing_time(replica) +
+                 context_.get_settings().segment_duration() / 8;
+}
+
+// A start record erases the uncommitted spans, and precedes history of the
+// newest version. Other sealing waits until commit continues.
+bool ReplicaStore::advance_preparation(LpIndex lp,
+                                       const pb::CommitPoint& commit) {
+  const Replica* replica = find_replica(lp);
+  return replica != nullptr && replica->has_history(commit, commit.time()) &&
+         (!replica->spans.empty() ||
+          replica->tail.version != get_newest_version(context_.genesis)) &&
+         advance_sealing(lp, commit);
 }
 
 void ReplicaStore::seal_segments(LpIndex lp, const pb::CommitPoint& commit) {
@@ -67,7 +105,7 @@ void ReplicaStore::seal_segments(LpIndex lp, const pb::CommitPoint& commit) {
 }
 
 bool ReplicaStore::advance_sealing(LpIndex lp, const pb::CommitPoint& commit) {
-  if (find_replica(lp) == nullptr) return false;
+  if (find_replica(lp) == nullptr || copies_.contains(lp)) return false;
   Replica& replica = *replicas_[lp];
   migrate_checkpoint(replica);
   if (has_complete_segment(lp, commit)) {
@@ -81,6 +119,8 @@ bool ReplicaStore::advance_sealing(LpIndex lp, const pb::CommitPoint& commit) {
               ? kFastCompressionLevel
               : kDefaultCompressionLevel,
           find_first_span(replica));
+      if (is_first_segment_replicated(replica))
+        replica.sealer->discard_history();
     }
     if (!replica.sealer->seal_part(replica.tail,
                                    tail_memory_.find_spill_storage()))
@@ -107,9 +147,24 @@ bool ReplicaStore::has_sealing_step(LpIndex lp,
 bool ReplicaStore::should_log_tail(LpIndex lp) const {
   const Replica* replica = find_replica(lp);
   return replica != nullptr && replica->sealed_segment_count > 0 &&
+         !copies_.contains(lp) &&
          (replica->sealed_reading_count >= replica->tail.readings.size() ||
           (log_offset_ - replica->base_offset) / kSpanBytesPerReading >=
               2 * reading_count_);
+}
+
+void ReplicaStore::log_idle_tail() {
+  constexpr std::size_t kMinRetainedBytes = 128 << 10;
+  const Time idle_time =
+      context_.get_running_time() - context_.get_settings().segment_duration();
+  for (LpIndex lp = 0; lp < replicas_.size(); ++lp) {
+    const std::optional<Replica>& replica = replicas_[lp];
+    if (replica && replica->write_time < idle_time && !copies_.contains(lp) &&
+        log_offset_ - replica->base_offset >=
+            kMinRetainedBytes + 2 * kSpanBytesPerReading * reading_count_) {
+      return log_tail(lp);
+    }
+  }
 }
 
 // A record that replaces or drops a tail leaves the segments that were sealed
@@ -117,8 +172,13 @@ bool ReplicaStore::should_log_tail(LpIndex lp) const {
 bool ReplicaStore::depends_on_unsynced_segment(
     const pb::LogRecord& record) const {
   return std::ranges::any_of(record.entries(), [this](const auto& entry) {
+    if (entry.has_page()) {
+      return entry.page().has_state() &&
+             segments_.has_unsynced_segment(entry.page().lp());
+    }
     return entry.has_reset()
-               ? segments_.has_unsynced_segment(entry.reset().lp())
+               ? !entry.reset().tail().empty() &&
+                     segments_.has_unsynced_segment(entry.reset().lp())
                : !entry.has_append();
   });
 }
@@ -136,9 +196,11 @@ void ReplicaStore::store_first_segment(Replica& replica) {
     replica.sealed_reading_count += span->ByteSizeLong() / kSpanBytesPerReading;
     replica.spans.erase(replica.spans.begin());
   }
-  segments_.store_span(first, replica.id.index, std::move(encoded),
-                       std::move(prefix));
-  free_in_steps(std::move(erased_chunks), context_.tasks);
+  if (!encoded.empty()) {
+    segments_.store_span(first, replica.id.index, std::move(encoded),
+                         std::move(prefix));
+  }
+  free_in_steps(std::move(erased_chunks));
   replica.sealer.reset();
   ++replica.id.index;
   TWINWARP_CHECK(tail.checkpoint.snapshot.time ==

@@ -33,6 +33,7 @@ bool has_known_indexes(const PartitionedModel& model,
     const pb::Append& append = entry.append();
     return has_known_sensors(append.readings()) &&
            has_known_sensors(entry.reset().readings()) &&
+           has_known_sensors(entry.page().readings()) &&
            std::ranges::all_of(append.revoked_objects(), is_known_object) &&
            std::ranges::all_of(append.changes().objects(), is_known_object) &&
            std::ranges::all_of(unpack_events(append.events()), is_known_object,
@@ -66,6 +67,7 @@ void ReplicaStore::replay_log() {
       if (replicas_[lp])
         interrupted[lp] = *std::exchange(replicas_[lp], std::nullopt);
     }
+    copies_.clear();
     reading_count_ = 0;
   };
   const auto replay_record = [&](std::string_view key, std::string_view value) {
@@ -90,6 +92,7 @@ void ReplicaStore::replay_log() {
   };
   context_.storage.scan(encode_key(kLogPrefix, {}), get_prefix_end(kLogPrefix),
                         replay_record);
+  while (!copies_.empty()) cancel_copy(copies_.begin()->first);
   std::erase_if(interrupted, [this](const auto& entry) {
     return replicas_[entry.first].has_value();
   });
@@ -115,24 +118,63 @@ void ReplicaStore::record_commit_time(Time time) {
   record_.set_commit_time(std::max(time, record_.commit_time()));
 }
 
-void ReplicaStore::append_history(pb::Append append) {
+pb::StoredInterval ReplicaStore::append_history(pb::Append append) {
   apply_append(append);
+  Time begin_time = kMinTime;
+  Time end_time = kMaxTime;
+  for (const LpIndex lp : append.lps()) {
+    begin_time = std::max(begin_time, replicas_[lp]->missing_end_time);
+    end_time = std::min(end_time, replicas_[lp]->final_time);
+  }
   *record_.add_entries()->mutable_append() = std::move(append);
+  pb::StoredInterval interval;
+  interval.set_begin_time(begin_time);
+  interval.set_end_time(end_time);
+  return interval;
 }
 
-void ReplicaStore::install_replica(pb::Reset reset) {
-  std::optional<Replica>& replica = replicas_[reset.lp()];
-  extend_replica(std::move(reset));
-  TWINWARP_CHECK(replica.has_value() && replica->spans.empty());
-  replica->is_trusted = true;
+pb::TailSummary ReplicaStore::summarize_tail(
+    LpIndex lp, const pb::CommitPoint& commit) const {
+  pb::TailSummary summary;
+  const Replica* replica = find_replica(lp);
+  if (replica == nullptr || !replica->has_history(commit, commit.time()))
+    return summary;
+  const ReadingSet& readings = replica->tail.readings;
+  const ReadingRange uncommitted = get_readings_after(readings, commit.time());
+  summary.set_has_history(true);
+  summary.set_epoch(replica->synced_epoch);
+  summary.set_record_index(replica->record_index);
+  summary.set_reading_count(readings.size() -
+                            readings.count_before(uncommitted.first));
+  summary.set_reading_digest(hash_readings(uncommitted));
+  summary.set_has_log_gap(replica->has_log_gap);
+  return summary;
 }
 
-void ReplicaStore::extend_replica(pb::Reset reset) {
+void ReplicaStore::start_log(LpIndex lp, Time commit_time, std::string tail) {
+  TWINWARP_CHECK(!copies_.contains(lp));
+  pb::Reset& reset = *record_.add_entries()->mutable_reset();
+  reset.set_lp(lp);
+  reset.set_epoch(get_epoch());
+  reset.set_covered_time(commit_time);
+  reset.set_final_time(commit_time);
+  reset.set_tail(std::move(tail));
   apply_reset(reset);
-  // Pages can arrive faster than the ticks pack them.
-  if (reset.readings().headers_size() > 0 || !reset.history_page().empty())
-    limit_memory();
-  *record_.add_entries()->mutable_reset() = std::move(reset);
+  TWINWARP_CHECK(replicas_[lp].has_value() && replicas_[lp]->spans.empty());
+}
+
+std::size_t ReplicaStore::limit_memory() {
+  tail_memory_.pack_excess(
+      reading_count_, get_commit_time(),
+      [this](std::size_t index) { return index >= replicas_.size(); });
+  return tail_memory_.get_used_bytes(reading_count_);
+}
+
+Segment* ReplicaStore::find_tail(std::size_t index) {
+  if (index < replicas_.size())
+    return replicas_[index] ? &replicas_[index]->tail : nullptr;
+  const auto copy = copies_.find(index - replicas_.size());
+  return copy == copies_.end() ? nullptr : &copy->second.tail;
 }
 
 void ReplicaStore::drop_replica(LpIndex lp) {
@@ -162,16 +204,15 @@ void ReplicaStore::log_tail(LpIndex lp) {
   // Damage leads here before any peer's message, and a release of format 3
   // would misread the states.
   context_.versions.upgrade_format();
+  // Its earlier pages may be truncated from now on.
+  cancel_copy(lp);
   Replica& replica = *replicas_[lp];
   replica.sealed_reading_count = replica.sealed_segment_count = 0;
   replica.base_sequence = sequence_;
   replica.base_offset = log_offset_;
+  replica.write_time = context_.get_running_time();
   pb::Reset& reset = *record_.add_entries()->mutable_reset();
-  reset.set_lp(lp);
-  reset.set_epoch(replica.synced_epoch);
-  reset.set_covered_time(replica.covered_time);
-  *reset.mutable_position() = replica.position;
-  reset.set_has_log_gap(replica.has_log_gap);
+  reset = replica.describe_state(lp);
   reset.mutable_spans()->Add(replica.spans.begin(), replica.spans.end());
   reset.set_tail(encode_segment(replica.tail, kMaxTime));
 }
@@ -201,34 +242,71 @@ void ReplicaStore::flush_log() {
 void ReplicaStore::apply_entry(const pb::LogRecord::Entry& entry) {
   if (entry.has_append()) return apply_append(entry.append());
   if (entry.has_reset()) return apply_reset(entry.reset());
+  if (entry.has_page()) {
+    if (entry.page().start_case() != pb::TailPage::START_NOT_SET)
+      begin_copy(entry.page().lp());
+    apply_page(entry.page());
+    return;
+  }
   erase_replica(entry.dropped_lp());
 }
 
 // During replay, an LP has no replica until the record with its tail.
+Replica* ReplicaStore::find_append_target(const pb::Append& append,
+                                          LpIndex lp) {
+  std::optional<Replica>& replica = replicas_[lp];
+  return replica && (append.record_index() == 0 ||
+                     (append.epoch() == replica->synced_epoch &&
+                      append.record_index() == replica->record_index + 1))
+             ? &*replica
+             : nullptr;
+}
+
 void ReplicaStore::apply_append(const pb::Append& append) {
-  insert_readings(append.readings());
+  const auto find_target = std::bind_front(&ReplicaStore::find_append_target,
+                                           this, std::cref(append));
+  for (const Reading& reading : unpack_readings(append.readings())) {
+    if (Replica* replica =
+            find_target(context_.model.get_sensor_lp(reading.sensor))) {
+      insert_reading(reading, *replica);
+    }
+  }
   apply_revocations(append);
   const std::vector<LpIndex>& object_lps = context_.model.object_lps;
   decode_changes(append.changes(), [&](const StateChange& change) {
-    if (auto& replica = replicas_[object_lps[change.state.object]]) {
+    if (Replica* replica = find_target(object_lps[change.state.object])) {
       unpack_remainder(replica->tail);
       replica->tail.changes.push_back(change);
     }
   });
   for (const Event& event : unpack_events(append.events())) {
-    if (auto& replica = replicas_[object_lps[event.receiver]]) {
+    if (Replica* replica = find_target(object_lps[event.receiver])) {
       unpack_remainder(replica->tail);
       replica->tail.events.push_back(event);
     }
   }
   for (const pb::Span& span : append.spans()) {
-    if (auto& replica = replicas_[span.lp()]) replica->spans.push_back(span);
+    if (Replica* replica = find_target(span.lp()))
+      replica->spans.push_back(span);
   }
-  for (const LpIndex lp : append.covered_lps()) {
-    if (auto& replica = replicas_[lp]) {
+  const Time now = context_.get_running_time();
+  for (const LpIndex lp : append.lps()) {
+    Replica* const replica = find_target(lp);
+    if (replica == nullptr) continue;
+    if (append.has_position() || append.record_index() == 0) {
+      // Without a span, the batch follows the last bulk step.
+      if (append.covered_time() > replica->covered_time &&
+          replica->spans.empty())
+        unpack_remainder(replica->tail);
       replica->covered_time = append.covered_time();
       replica->position = append.position();
     }
+    replica->record_index = append.record_index();
+    replica->final_time =
+        std::max(replica->final_time,
+                 std::min(append.commit_time(), replica->covered_time));
+    replica->replicated_interval = append.replicated_interval();
+    replica->write_time = now;
   }
 }
 
@@ -265,12 +343,7 @@ void ReplicaStore::apply_reset(const pb::Reset& reset) {
     assign_missing_id(reset.lp());
   }
   if (!replica) return;
-  replica->has_log_gap =
-      reset.has_log_gap() ||
-      (replica->has_log_gap && reset.epoch() == replica->synced_epoch);
-  replica->synced_epoch = reset.epoch();
-  replica->covered_time = reset.covered_time();
-  replica->position = reset.position();
+  apply_state(reset);
   unpack_remainder(replica->tail);
   if (!reset.history_page().empty()) {
     // The checksums of the log and the network protect the page.
@@ -284,7 +357,25 @@ void ReplicaStore::apply_reset(const pb::Reset& reset) {
     return span.end_time() > reset.covered_time();
   });
   std::ranges::copy(reset.spans(), std::back_inserter(replica->spans));
-  insert_readings(reset.readings());
+  for (const Reading& reading : unpack_readings(reset.readings()))
+    insert_reading(reading, *replica);
+}
+
+void ReplicaStore::apply_state(const pb::Reset& reset) {
+  Replica& replica = *replicas_[reset.lp()];
+  replica.has_log_gap =
+      reset.has_log_gap() ||
+      (replica.has_log_gap && reset.epoch() == replica.synced_epoch);
+  replica.synced_epoch = reset.epoch();
+  replica.record_index = reset.record_index();
+  replica.covered_time = reset.covered_time();
+  replica.final_time = reset.final_time();
+  replica.position = reset.position();
+  replica.role = LogRole::kNone;
+  replica.reset_count = ++reset_count_;
+  replica.missing_end_time = kMaxTime;
+  replica.replicated_interval.Clear();
+  replica.write_time = context_.get_running_time();
 }
 
 void ReplicaStore::assign_missing_ids() {
@@ -309,15 +400,11 @@ std::optional<Replica> ReplicaStore::erase_replica(LpIndex lp) {
   return std::exchange(replica, std::nullopt);
 }
 
-void ReplicaStore::insert_readings(const pb::Readings& readings) {
-  for (const Reading& reading : unpack_readings(readings)) {
-    auto& replica = replicas_[context_.model.get_sensor_lp(reading.sensor)];
-    if (replica && replica->tail.readings.insert(reading).second) {
-      ++reading_count_;
-      if (reading.sensor >= context_.model.sensor_lps.size())
-        index_rate_change(reading);
-    }
-  }
+void ReplicaStore::insert_reading(const Reading& reading, Replica& replica) {
+  if (!replica.tail.readings.insert(reading).second) return;
+  ++reading_count_;
+  if (reading.sensor >= context_.model.sensor_lps.size())
+    index_rate_change(reading);
 }
 
 void ReplicaStore::index_rate_change(const Reading& reading) {
@@ -329,8 +416,16 @@ void ReplicaStore::index_rate_change(const Reading& reading) {
 }
 
 std::vector<Reading> ReplicaStore::list_rate_changes() const {
-  return {find_reading_after(rate_changes_, get_commit_time()),
-          rate_changes_.end()};
+  std::vector<Reading> readings;
+  // A copy may have replaced a tail by one without the reading.
+  std::ranges::copy_if(
+      get_readings_after(rate_changes_, get_commit_time()),
+      std::back_inserter(readings), [this](const Reading& reading) {
+        const auto& replica =
+            replicas_[context_.model.get_sensor_lp(reading.sensor)];
+        return replica && replica->tail.readings.contains(reading);
+      });
+  return readings;
 }
 
 void ReplicaStore::truncate_log(WriteBatch& batch) {
@@ -343,6 +438,9 @@ void ReplicaStore::truncate_log(WriteBatch& batch) {
   std::uint64_t needed = sequence_;
   for (const std::optional<Replica>& replica : replicas_) {
     if (replica) needed = std::min(needed, replica->base_sequence);
+  }
+  for (const auto& [lp, copy] : copies_) {
+    if (copy.has_pages) needed = std::min(needed, copy.base_sequence);
   }
   if (needed <= first_sequence_) return;
   batch.erase_range(encode_key(kLogPrefix, {first_sequence_}),

@@ -4,7 +4,9 @@
 #include <cstdint>
 #include <deque>
 #include <functional>
+#include <map>
 #include <optional>
+#include <string>
 #include <vector>
 
 #include "cluster/node_context.h"
@@ -15,11 +17,22 @@
 
 namespace twinwarp {
 
-// One node's copy of the unsealed history of an LP.
+// What this incarnation is in the log of a replica's synced_epoch.
+enum class LogRole : std::uint8_t { kNone, kPrimary, kBackup, kWitness };
+
+// One node's copy of the unsealed history of an LP. A witness has one too.
 struct Replica {
   // Whether the tail holds the committed history through `time`, which is at or
   // before `commit`.
   bool has_history(const pb::CommitPoint& commit, Time time) const;
+  // Whether it is a member of the log of `epoch` with the records through
+  // `index`.
+  bool has_records(std::uint64_t epoch, std::uint64_t index) const {
+    return role != LogRole::kNone && synced_epoch == epoch &&
+           record_index >= index;
+  }
+  // Returns all but the tail and the spans.
+  pb::Reset describe_state(LpIndex lp) const;
 
   // Starts with the checkpoint of segment `id`, and has all that followed it.
   Segment tail;
@@ -30,13 +43,23 @@ struct Replica {
   // False while the genesis lacks the switch to `tail.version`, without which
   // `id` is unknown. A damaged disk can have an older genesis than its log.
   bool has_id = false;
-  // The epoch whose recovery last installed this replica.
+  // The position of its last record in the LP's log.
   std::uint64_t synced_epoch = 0;
+  std::uint64_t record_index = 0;
   // The end of the last history batch, which may be uncommitted.
   Time covered_time = 0;
+  // Its records show that the tail is committed and complete through this time.
+  Time final_time = 0;
   pb::BatchPosition position;
-  // It was installed after this node started, so it has lost no write.
-  bool is_trusted = false;
+  LogRole role = LogRole::kNone;
+  // Changes whenever the entries of the tail may have moved.
+  std::uint64_t reset_count = 0;
+  // Every retained segment after this time is stored.
+  Time missing_end_time = kMaxTime;
+  // See Append.replicated_interval.
+  pb::StoredInterval replicated_interval;
+  // The running time at which it was last logged or appended to.
+  Time write_time = 0;
   // It ends at a lost log record, so it may lack acknowledged readings. Stays
   // set, across restarts, until a later epoch installs the replica.
   bool has_log_gap = false;
@@ -50,6 +73,9 @@ struct Replica {
   // Present while segment `id` is being sealed.
   std::optional<SegmentSealer> sealer;
 };
+
+// The short steps of a ReplicaStore that one task may take.
+inline constexpr int kMaxStepsPerTask = 8;
 
 // See Configuration.epoch_ends.
 using EpochEnds = google::protobuf::RepeatedPtrField<pb::CommitPoint>;
@@ -85,14 +111,33 @@ class ReplicaStore {
   void record_epoch(std::uint64_t epoch) { record_.set_epoch(epoch); }
   void record_commit_time(Time time);
 
-  // Requires: every LP in `append` has a replica here.
-  void append_history(pb::Append append);
-  // Makes the replica trusted. Requires: a replica, or a tail in `reset`.
-  void install_replica(pb::Reset reset);
-  // The same for a part of an installation, which leaves it as trusted as it
-  // was.
-  void extend_replica(pb::Reset reset);
+  // Applies `append` to each of its LPs of which it is the next record.
+  // Returns what this node will have of all of them after its next sync.
+  pb::StoredInterval append_history(pb::Append append);
+  // Does one short step toward a replica that start_log accepts. Returns
+  // whether another must follow.
+  bool advance_preparation(LpIndex lp, const pb::CommitPoint& commit);
+  pb::TailSummary summarize_tail(LpIndex lp,
+                                 const pb::CommitPoint& commit) const;
+  // Logs the start record of get_epoch, which voids the history after
+  // `commit_time`. Requires: a prepared replica, or else an encoded `tail`.
+  void start_log(LpIndex lp, Time commit_time, std::string tail = {});
+  void set_role(LpIndex lp, LogRole role) { replicas_[lp]->role = role; }
   void drop_replica(LpIndex lp);
+
+  // A copy replaces a replica atomically, with its last page. Until then the
+  // replica stays as it is, and is not sealed. Returns a new number.
+  std::uint64_t begin_copy(LpIndex lp);
+  // Returns false, and cancels the copy, if the page does not fit it.
+  bool add_page(pb::TailPage page);
+  void cancel_copy(LpIndex lp);
+
+  void set_missing_end_time(LpIndex lp, Time time) {
+    replicas_[lp]->missing_end_time = time;
+  }
+  // Logs a tail again that gets no records and keeps the log from being
+  // truncated.
+  void log_idle_tail();
 
   void set_heap_pressure(bool has_pressure) {
     tail_memory_.set_heap_pressure(has_pressure);
@@ -101,14 +146,10 @@ class ReplicaStore {
     return tail_memory_.get_unreported_bytes(reading_count_);
   }
   // Does one short step of TailMemory, and returns the bytes of the tails.
-  std::size_t limit_memory() {
-    tail_memory_.pack_excess(
-        reading_count_, get_commit_time(),
-        [this](LpIndex lp) { return replicas_[lp]->synced_epoch == 0; });
-    return tail_memory_.get_used_bytes(reading_count_);
-  }
+  std::size_t limit_memory();
 
-  // Whether a span that ends by `time` has yet to be sealed.
+  // Whether a span that is known to be committed by `time` has yet to be
+  // sealed.
   bool has_span_through(Time time) const;
   std::size_t get_span_bytes() const;
   // Whether seal_segments would seal any.
@@ -130,6 +171,18 @@ class ReplicaStore {
   void flush_log();
 
  private:
+  struct TailCopy {
+    bool has_pages = false;
+    // See TailPage.base_time.
+    std::optional<Time> base_time;
+    bool has_kept_runs = false;
+    Segment tail;
+    std::vector<pb::Span> spans;
+    // As in Replica, for the first page.
+    std::uint64_t base_sequence = 0;
+    std::size_t base_offset = 0;
+  };
+
   void replay_log();
   void log_tail(LpIndex lp);
   void log_all_tails();
@@ -137,10 +190,18 @@ class ReplicaStore {
   void apply_append(const pb::Append& append);
   void apply_revocations(const pb::Append& append);
   void apply_reset(const pb::Reset& reset);
+  void apply_state(const pb::Reset& reset);
+  bool apply_page(const pb::TailPage& page);
+  void finish_copy(const pb::Reset& state);
   void assign_missing_id(LpIndex lp);
+  // Returns null unless `append` is the next record of a replica of `lp`.
+  Replica* find_append_target(const pb::Append& append, LpIndex lp);
+  // Indexes after those of the LPs are for their copies.
+  Segment* find_tail(std::size_t index);
   // Returns the erased replica.
   std::optional<Replica> erase_replica(LpIndex lp);
-  void insert_readings(const pb::Readings& readings);
+  void insert_reading(const Reading& reading, Replica& replica);
+  void free_in_steps(std::vector<ReadingChunk> chunks);
   void index_rate_change(const Reading& reading);
   bool should_log_tail(LpIndex lp) const;
   bool depends_on_unsynced_segment(const pb::LogRecord& record) const;
@@ -148,6 +209,9 @@ class ReplicaStore {
   const pb::Span* find_first_span(const Replica& replica) const;
   // The end of that span, or else of the first segment.
   Time get_sealing_time(const Replica& replica) const;
+  // Whether all three replicas have the history of a witness's first segment.
+  bool is_first_segment_replicated(const Replica& replica) const;
+  bool awaits_replication(const Replica& replica) const;
   void store_first_segment(Replica& replica);
   // Does nothing unless the checkpoint has an earlier version than its segment.
   void migrate_checkpoint(Replica& replica);
@@ -157,12 +221,13 @@ class ReplicaStore {
   SegmentStore& segments_;
   // Indexed by LP.
   std::vector<std::optional<Replica>> replicas_;
+  std::map<LpIndex, TailCopy> copies_;
+  // Includes those of copies_.
   std::size_t reading_count_ = 0;
+  std::uint64_t reset_count_ = 0;
   ReadingSet rate_changes_;
-  TailMemory tail_memory_{context_, [this](LpIndex lp) {
-                            return replicas_[lp] ? &replicas_[lp]->tail
-                                                 : nullptr;
-                          }};
+  TailMemory tail_memory_{context_, 2 * replicas_.size(),
+                          std::bind_front(&ReplicaStore::find_tail, this)};
   // Every replica of this version or an earlier one has an id.
   VersionIndex identified_version_ = 0;
   // The next record, and who waits for it.

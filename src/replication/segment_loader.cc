@@ -134,6 +134,14 @@ void SegmentLoader::copy_segments(SegmentId first, SegmentIndex end,
                    first.index);
 }
 
+void SegmentLoader::copy_segments_from(PeerRoute route, SegmentId first,
+                                       SegmentIndex end,
+                                       std::function<void(bool)> done) {
+  request_segments(std::make_shared<Transfer>(
+                       Transfer{first, end, {route}, std::move(done)}),
+                   first.index);
+}
+
 bool SegmentLoader::has_space_for_copies() const {
   const bool is_substituting = std::ranges::any_of(
       view_.configuration.lps(), [this](const pb::LpPlacement& placement) {

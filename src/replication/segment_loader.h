@@ -39,6 +39,9 @@ class SegmentLoader {
   // has it. Its argument is whether every participant that was asked replied.
   void copy_segments(SegmentId first, SegmentIndex end,
                      std::function<void(bool)> done);
+  // The same, but asks only the target of `route`.
+  void copy_segments_from(PeerRoute route, SegmentId first, SegmentIndex end,
+                          std::function<void(bool)> done);
 
   // Late ticks show that the node is short of CPU time, and slow bulk copies.
   void tick();

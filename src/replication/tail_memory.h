@@ -15,12 +15,12 @@ namespace twinwarp {
 // spilled to disk. See journal/tail-memory.md.
 class TailMemory {
  public:
-  // `find_tail` returns null for an LP without a replica.
-  TailMemory(const NodeContext& context,
+  // `find_tail` takes an index below `tail_count`, and may return null.
+  TailMemory(const NodeContext& context, std::size_t tail_count,
              std::function<Segment*(LpIndex)> find_tail)
       : context_(context),
         find_tail_(std::move(find_tail)),
-        sizes_(context.model.lp_count) {}
+        sizes_(tail_count) {}
 
   // Does one short step. The tails have `reading_count` readings. A tail that
   // is being copied to this node gets no live readings, so all may be packed.

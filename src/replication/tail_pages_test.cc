@@ -9,27 +9,32 @@
 namespace twinwarp {
 namespace {
 
-// Returns the number of readings sent.
-std::size_t copy_pages(const ReadingSet& source, ReadingSet& receiver) {
+// Replaces `receiver`, and returns the number of readings sent.
+std::size_t copy_pages(ReadingSet source, ReadingSet& receiver) {
   pb::TailRequest request;
   request.set_max_reading_count(100);
-  std::uint64_t digest = 0;
-  for (const Reading& reading : receiver) digest += hash_reading(reading);
-  EXPECT_EQ(
-      summarize_readings(receiver, kMinTime, *request.mutable_known_runs()),
-      digest);
+  *request.mutable_known_runs() = summarize_readings(receiver, kMinTime);
+  Segment tail{.readings = std::move(source)};
+  const TailSnapshot snapshot(tail, {}, {}, request);
+  // The source continues meanwhile.
+  for (Time time = 0; time < 3000; time += 50) tail.readings.insert({time, 3});
+  std::size_t chunk_allowance = 9;
+  tail.readings.pack_through(kMaxTime, chunk_allowance);
+  chunk_allowance = 20;
+  receiver.pack_through(kMaxTime, chunk_allowance);
+  ReadingSet copy;
   for (std::size_t sent_count = 0;;) {
-    pb::TailReply page;
-    read_page(source, request, page);
-    const std::vector<Reading> readings = unpack_readings(page.readings());
-    receiver.insert(readings.begin(), readings.end());
-    sent_count += readings.size();
-    if (!page.has_next_key()) return sent_count;
-    *request.mutable_first_key() = page.next_key();
+    const pb::TailReply reply = snapshot.read_page(request);
+    EXPECT_TRUE(append_page_readings(reply.page(), receiver, copy));
+    sent_count += reply.page().readings().headers_size();
+    *request.mutable_cursor() = reply.next_cursor();
+    if (reply.has_next_cursor()) continue;
+    receiver = std::move(copy);
+    return sent_count;
   }
 }
 
-TEST(TailPagesTest, TheReceiverGetsTheUnionAndFewReadingsTwice) {
+TEST(TailPagesTest, TheReceiverGetsExactlyTheSnapshotAndFewReadingsTwice) {
   for (int seed = 0; seed < 50; ++seed) {
     std::mt19937 random(seed);
     ReadingSet source;
@@ -45,7 +50,8 @@ TEST(TailPagesTest, TheReceiverGetsTheUnionAndFewReadingsTwice) {
       difference_count += choice < 2 ? 1 : 0;
     }
     EXPECT_LE(copy_pages(source, receiver), 129 * (difference_count + 1));
-    EXPECT_EQ(receiver.size(), size) << "seed=" << seed;
+    EXPECT_EQ(receiver.size(), source.size());
+    EXPECT_TRUE(std::ranges::equal(receiver, source)) << "seed=" << seed;
   }
 }
 
@@ -66,46 +72,61 @@ TEST(TailPagesTest, CachedDigestsFollowEveryModification) {
     for (const Reading& later : get_readings_after(readings, step * 2)) {
       digest += hash_reading(later);
     }
-    ReadingRuns runs;
-    ASSERT_EQ(summarize_readings(readings, step * 2, runs), digest)
+    ASSERT_EQ(hash_readings(get_readings_after(readings, step * 2)), digest)
         << "step=" << step;
   }
 }
 
-TEST(TailPagesTest, HistoryTravelsInPagesOfBoundedSize) {
-  constexpr Time kCommitTime = 19'000;
+Segment create_long_history() {
   std::mt19937_64 random(1);
   Segment tail{.checkpoint = {{.objects = {{0, ""}}}}};
   for (Time time = 1; time <= 20'000; ++time) {
     tail.changes.push_back({time, {0, std::to_string(random())}});
     tail.events.push_back({.time = time + 9, .send_time = time});
   }
-  pb::TailRequest request;
+  return tail;
+}
+
+Segment copy_history(const Segment& tail, pb::TailRequest request) {
   request.set_max_reading_count(128);
-  request.mutable_target()->mutable_previous()->set_time(kCommitTime);
+  const TailSnapshot snapshot(tail, {}, {}, request);
   Segment copy;
-  pb::TailReply page;
+  pb::TailReply reply;
   do {
-    page.Clear();
-    read_history_page(tail, request, page);
+    reply = snapshot.read_page(request);
+    *request.mutable_cursor() = reply.next_cursor();
+    const pb::TailPage& page = reply.page();
     EXPECT_LT(page.history().size(), 32 << 10);
+    if (page.history().empty()) continue;
     Segment entries = decode_segment(page.history()).value();
-    if (!request.has_history_cursor()) copy.checkpoint = entries.checkpoint;
+    if (page.has_checkpoint_time()) copy.checkpoint = entries.checkpoint;
     copy.changes.append_log(std::move(entries.changes));
     copy.events.append_log(std::move(entries.events));
-    *request.mutable_history_cursor() = page.next_history_cursor();
-    // The source may be installed and packed meanwhile.
-    erase_batches(tail, [](Time time) { return time > kCommitTime; });
-    std::size_t allowance = 2 * kFullChunkWeight;
-    tail.changes.pack_through(kCommitTime, 1, allowance, nullptr);
-  } while (page.has_next_history_cursor());
+  } while (reply.has_next_cursor());
+  return copy;
+}
 
-  EXPECT_EQ(copy.changes.size(), kCommitTime);
-  EXPECT_EQ(copy.events.size(), kCommitTime);
-  for (Time time = 0; time <= kCommitTime; time += 1000) {
+TEST(TailPagesTest, HistoryTravelsInPagesOfBoundedSize) {
+  const Segment tail = create_long_history();
+
+  const Segment copy = copy_history(tail, {});
+
+  EXPECT_EQ(copy.changes.size(), tail.changes.size());
+  EXPECT_EQ(copy.events.size(), tail.events.size());
+  for (Time time = 0; time <= 20'000; time += 1000) {
     EXPECT_EQ(compute_digest(restore_snapshot(copy, time)),
               compute_digest(restore_snapshot(tail, time)));
   }
+}
+
+TEST(TailPagesTest, OnlyTheHistoryAfterTheBaseTravels) {
+  pb::TailRequest request;
+  request.mutable_base()->set_end_time(19'000);
+
+  const Segment copy = copy_history(create_long_history(), request);
+
+  EXPECT_EQ(copy.changes.size(), 1000);
+  EXPECT_EQ(copy.events.size(), 1000);
 }
 
 }  // namespace

@@ -37,16 +37,28 @@ void erase_revoked(EntryLog<Entry>& entries, Time first_time,
 }  // namespace
 
 bool Replica::has_history(const pb::CommitPoint& commit, Time time) const {
+  if (time <= final_time) return true;
   if (synced_epoch < commit.epoch() || covered_time < time) return false;
-  // A commit waits until every replica has the batches that it depends on.
-  if (is_trusted || position.batch_count() == 0 ||
+  if (role == LogRole::kPrimary || position.batch_count() == 0 ||
       time <= position.commit_time()) {
     return true;
   }
-  // An old disk may cover `time` with history that a later batch revoked.
+  // A lagging member may cover `time` with history that a later batch revokes.
   const auto primary = static_cast<int>(position.primary());
   return primary < commit.batch_counts_size() &&
          position.batch_count() >= commit.batch_counts(primary);
+}
+
+pb::Reset Replica::describe_state(LpIndex lp) const {
+  pb::Reset reset;
+  reset.set_lp(lp);
+  reset.set_epoch(synced_epoch);
+  reset.set_record_index(record_index);
+  reset.set_covered_time(covered_time);
+  reset.set_final_time(final_time);
+  *reset.mutable_position() = position;
+  reset.set_has_log_gap(has_log_gap);
+  return reset;
 }
 
 void ReplicaStore::apply_revocations(const pb::Append& append) {
@@ -59,8 +71,8 @@ void ReplicaStore::apply_revocations(const pb::Append& append) {
     lps.insert(context_.model.object_lps[append.revoked_objects(index)]);
   }
   for (const LpIndex lp : lps) {
-    std::optional<Replica>& replica = replicas_[lp];
-    if (!replica) continue;
+    Replica* const replica = find_append_target(append, lp);
+    if (replica == nullptr) continue;
     erase_revoked(replica->tail.changes, commit_time + 1, revocations);
     erase_revoked(replica->tail.events, commit_time + 1, revocations);
   }

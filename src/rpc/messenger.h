@@ -70,7 +70,14 @@ class Messenger : public NetworkHandler {
   template <typename Reply, typename Request>
   void call_peer(PeerRoute route, Lane lane, const Request& request,
                  Duration timeout, Callback<Reply> done) {
-    start_call(route, lane, get_type<Request>(), serialize_message(request),
+    call_with_body<Reply, Request>(route, lane, serialize_message(request),
+                                   timeout, std::move(done));
+  }
+  // The same for a `Request` that is serialized already.
+  template <typename Reply, typename Request>
+  void call_with_body(PeerRoute route, Lane lane, std::string request_body,
+                      Duration timeout, Callback<Reply> done) {
+    start_call(route, lane, get_type<Request>(), std::move(request_body),
                timeout,
                [done = std::move(done)](absl::StatusOr<std::string_view> body) {
                  if (!body.ok()) return done(body.status());

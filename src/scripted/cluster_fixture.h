@@ -17,7 +17,7 @@ namespace twinwarp::scripted {
 class ClusterFixture : public ::testing::Test {
  protected:
   // Starts all nodes, and returns once they commit. Node 0 coordinates, and LP
-  // i has the replicas i, i + 1 and i + 2.
+  // i has the replicas i, i + 1 and i + 2, and the next two as witnesses.
   ScriptedCluster& start_cluster(const ClusterOptions& options = {}) {
     ScriptedCluster& cluster = cluster_.emplace(options);
     cluster.start_nodes(cluster.list_nodes());
@@ -124,6 +124,15 @@ class ClusterFixture : public ::testing::Test {
     return run_command([&](StatusCallback done) {
       get_cluster().get_service(node).declare_lost(lost, std::move(done));
     });
+  }
+
+  // Leaves only the primary of `lp` and its last witness able to sync its log.
+  void set_quorum_stalled(LpIndex lp, bool is_stalled) {
+    const std::size_t node_count = get_cluster().list_nodes().size();
+    for (const NodeIndex offset : {1, 2, 3}) {
+      get_cluster().get_disk((lp + offset) % node_count).is_log_stalled =
+          is_stalled;
+    }
   }
 
   // Expects commit and ingest to continue in one epoch for 10 s.

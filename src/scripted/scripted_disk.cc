@@ -23,6 +23,11 @@ void ScriptedDisk::scan(
 void ScriptedDisk::sync_writes() {
   if (is_stalled) return;
   for (auto& [batch, on_durable] : std::exchange(unsynced_, {})) {
+    if (is_log_stalled && !batch.operations.empty() &&
+        batch.operations.front().key.starts_with(kLogPrefix)) {
+      unsynced_.emplace_back(std::move(batch), std::move(on_durable));
+      continue;
+    }
     for (WriteBatch::Operation& operation : batch.operations) {
       using Type = WriteBatch::Operation::Type;
       if (operation.type == Type::kPut) {

@@ -35,6 +35,8 @@ class ScriptedDisk : public Storage {
   // The durable contents.
   DiskImage image;
   bool is_stalled = false;
+  // Delays only the replica log, which other writes overtake.
+  bool is_log_stalled = false;
   // Reports no free space, but still writes.
   bool is_full = false;
   std::uint64_t free_bytes = kSizeBytes;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <optional>
 
+#include "history/history_unpacker.h"
 #include "history/segment_codec.h"
 #include "replication/replication.pb.h"
 #include "rpc/message_codec.h"
@@ -30,52 +31,135 @@ pb::LogRecord parse_record_metadata(std::string_view bytes) {
   return record;
 }
 
+// The order of entries depends on how a member got them.
+template <typename Entry>
+std::vector<Entry> list_entries(const EntryLog<Entry>& log) {
+  std::vector<Entry> entries;
+  log.visit_entries([&](std::span<const Entry> chunk) {
+    std::ranges::copy(chunk, std::back_inserter(entries));
+  });
+  std::ranges::stable_sort(entries, {}, [](const Entry& entry) {
+    return std::pair(get_entry_object(entry), get_entry_time(entry));
+  });
+  return entries;
+}
+
+bool are_segments_equal(std::string_view left_bytes,
+                        std::string_view right_bytes) {
+  absl::StatusOr<Segment> left = decode_segment(left_bytes);
+  absl::StatusOr<Segment> right = decode_segment(right_bytes);
+  if (!left.ok() || !right.ok()) return false;
+  unpack_remainder(*left);
+  unpack_remainder(*right);
+  return compute_digest(left->checkpoint.snapshot) ==
+             compute_digest(right->checkpoint.snapshot) &&
+         left->checkpoint.last_readings == right->checkpoint.last_readings &&
+         std::ranges::equal(left->readings, right->readings) &&
+         list_entries(left->changes) == list_entries(right->changes) &&
+         list_entries(left->events) == list_entries(right->events);
+}
+
 // Follows the log's entries for one LP.
 struct TailReplay {
   void apply_entry(const pb::LogRecord::Entry& entry) {
     if (entry.has_dropped_lp() && entry.dropped_lp() == lp) {
-      encoded_tail.clear();
+      checkpoint_time.reset();
     } else if (entry.has_reset() && entry.reset().lp() == lp) {
       const pb::Reset& reset = entry.reset();
-      const bool lacks_base = has_gap || encoded_tail.empty();
-      if (lacks_base && (reset.tail().empty() || reset.keeps_readings()))
-        return;
-      has_gap = false;
-      if (!reset.tail().empty()) encoded_tail = reset.tail();
-      epoch = reset.epoch();
-      covered_time = reset.covered_time();
-      position = reset.position();
-    } else if (!has_gap &&
-               std::ranges::count(entry.append().covered_lps(), lp) > 0) {
-      covered_time = entry.append().covered_time();
-      position = entry.append().position();
+      if (!reset.tail().empty()) {
+        set_state(reset,
+                  decode_segment(reset.tail())->checkpoint.snapshot.time);
+      } else if (has_tail()) {
+        set_state(reset, *checkpoint_time);
+      }
+    } else if (entry.has_page() && entry.page().lp() == lp) {
+      apply_page(entry.page());
+    } else if (const pb::Append& append = entry.append();
+               has_tail() && std::ranges::count(append.lps(), lp) > 0 &&
+               append.epoch() == state.epoch() &&
+               append.record_index() == state.record_index() + 1) {
+      state.set_record_index(append.record_index());
+      state.set_final_time(std::max(state.final_time(), append.commit_time()));
+      if (!append.has_position()) return;
+      state.set_covered_time(append.covered_time());
+      *state.mutable_position() = append.position();
     }
   }
 
+  void apply_page(const pb::TailPage& page) {
+    if (page.has_checkpoint_time()) copy_time = page.checkpoint_time();
+    if (page.has_base_time()) copy_time = checkpoint_time;
+    if ((page.has_base_time() || !page.kept_runs().empty()) && !has_tail())
+      copy_time.reset();
+    if (page.has_state() && copy_time) set_state(page.state(), *copy_time);
+  }
+
+  void set_state(const pb::Reset& reset, Time time) {
+    state = reset;
+    checkpoint_time = time;
+    copy_time.reset();
+    has_gap = false;
+  }
+  void record_gap() {
+    has_gap = true;
+    copy_time.reset();
+  }
+  bool has_tail() const { return checkpoint_time && !has_gap; }
+
   LpIndex lp = 0;
-  std::string encoded_tail;
-  std::uint64_t epoch = 0;
-  Time covered_time = 0;
-  pb::BatchPosition position;
+  std::optional<Time> checkpoint_time;
+  // The checkpoint of an unfinished copy.
+  std::optional<Time> copy_time;
+  pb::Reset state;
   bool has_gap = false;
 };
 
 }  // namespace
 
 void CopyChecker::check_write(const Disk& disk, const WriteBatch& batch) {
+  observe_disk(disk);
   record_log_append(disk, batch);
-  check_deletions(disk, batch);
+  check_segments(batch);
+  if (checks_deletions_) check_deletions(disk, batch);
+}
+
+void CopyChecker::observe_disk(const Disk& disk) {
+  const auto key = last_log_keys_.find(&disk);
+  if (disk.has_damage() || (key != last_log_keys_.end() &&
+                            !disk.durable_contents.contains(key->second))) {
+    fault_times_[&disk] = cluster_.get_environment().get_time() +
+                          cluster_.get_parameters().max_clock_skew;
+  }
+}
+
+void CopyChecker::check_segments(const WriteBatch& batch) {
+  for (const auto& [type, key, argument] : batch.operations) {
+    if (type != WriteBatch::Operation::Type::kPut || key[0] != kSegmentPrefix ||
+        batch.spilled_prefixes.contains(key)) {
+      continue;
+    }
+    const std::string& first = *segments_.emplace(key, argument).first->second;
+    if (first != *argument && !are_segments_equal(first, *argument)) {
+      report_violation(Violation("P1: the copies of segment {} of LP {} differ",
+                                 decode_key(key, 1), decode_key(key)));
+    }
+  }
+}
+
+void CopyChecker::report_violation(const Violation& violation) {
+  cluster_.get_environment().schedule_task(0, [violation] { throw violation; });
 }
 
 void CopyChecker::record_log_append(const Disk& disk, const WriteBatch& batch) {
   for (const auto& [type, key, argument] : batch.operations) {
     if (type != WriteBatch::Operation::Type::kPut || key[0] != kLogKeyPrefix)
       continue;
+    last_log_keys_[&disk] = key;
     const auto& record = records_[argument] = parse_record_metadata(*argument);
     for (const pb::LogRecord::Entry& entry : record.entries()) {
-      for (const LpIndex lp : entry.append().covered_lps()) {
-        batch_counts_[{&disk, lp, entry.append().epoch()}] =
-            entry.append().position().batch_count();
+      for (const LpIndex lp : entry.append().lps()) {
+        std::uint64_t& count = batch_counts_[{lp, entry.append().epoch()}];
+        count = std::max(count, entry.append().position().batch_count());
       }
     }
   }
@@ -97,28 +181,54 @@ void CopyChecker::check_deletions(const Disk& disk, const WriteBatch& batch) {
   Disk changed_disk{.durable_contents = disk.durable_contents,
                     .damaged_values = disk.damaged_values};
   apply_batch(batch, changed_disk.durable_contents);
-  std::vector<const Disk*> disks = {&changed_disk};
+  std::vector<const Disk*> disks;
   for (NodeIndex node = 0; node < cluster_.get_node_count(); ++node) {
     const Disk& other = cluster_.get_machine(node).get_disk();
     if (&other != &disk) disks.push_back(&other);
+    observe_disk(other);
   }
   for (const LpIndex lp : lps) {
-    InstantSet lost(
-        create_interval(std::max(floor, kSimulationStart), commit_time));
-    for (const Disk* other : disks) lost -= find_sealed_instants(*other, lp);
-    lost &= find_sealed_instants(disk, lp) + find_tail_instants(disk, disk, lp);
-    for (const Disk* other : disks) {
-      if (lost.empty()) break;
-      lost -= find_tail_instants(*other, other == &changed_disk ? disk : *other,
-                                 lp);
-    }
-    if (lost.empty()) continue;
-    cluster_.get_environment().schedule_task(0, [lp, lost] {
-      throw Violation("P1: a node deleted the last copy of LP {} from {} to {}",
-                      lp, format_offset(boost::icl::first(lost)),
-                      format_offset(boost::icl::last(lost)));
-    });
+    const InstantSet kept_tail = find_tail_instants(changed_disk, lp);
+    InstantSet deleted =
+        (find_sealed_instants(disk, lp) + find_tail_instants(disk, lp) -
+         find_sealed_instants(changed_disk, lp) - kept_tail) &
+        create_interval(std::max(floor, kSimulationStart), commit_time);
+    const auto check_copies = [&](int count, std::string_view description) {
+      const InstantSet scarce =
+          find_scarce_instants(deleted, lp, disks, count, count > 1);
+      if (scarce.empty()) return;
+      report_violation(Violation("P1: a node deleted {} of LP {} from {} to {}",
+                                 description, lp,
+                                 format_offset(boost::icl::first(scarce)),
+                                 format_offset(boost::icl::last(scarce))));
+    };
+    check_copies(1, "the last copy");
+    // The log does not show how much of the end of a lagging tail is final.
+    if (!kept_tail.empty())
+      deleted &=
+          create_interval(kSimulationStart, boost::icl::first(kept_tail));
+    check_copies(3, "one of three copies");
   }
+}
+
+CopyChecker::InstantSet CopyChecker::find_scarce_instants(
+    const InstantSet& instants, LpIndex lp,
+    const std::vector<const Disk*>& disks, int count,
+    bool counts_losses) const {
+  // Those of which no copy has been found, one copy, and so on.
+  std::vector<InstantSet> scarce(count, instants);
+  for (const Disk* disk : disks) {
+    if (scarce.back().empty()) break;
+    InstantSet held = find_sealed_instants(*disk, lp);
+    if (counts_losses && fault_times_.contains(disk))
+      held += create_interval(kSimulationStart, fault_times_.at(disk));
+    if (!boost::icl::contains(held, scarce.back()))
+      held += find_tail_instants(*disk, lp);
+    for (int index = count - 1; index > 0; --index)
+      scarce[index] = (scarce[index] - held) + scarce[index - 1];
+    scarce[0] -= held;
+  }
+  return scarce.back();
 }
 
 std::set<LpIndex> CopyChecker::list_affected_lps(
@@ -130,6 +240,7 @@ std::set<LpIndex> CopyChecker::list_affected_lps(
       const pb::LogRecord& record = records_.at(argument);
       for (const pb::LogRecord::Entry& entry : record.entries()) {
         if (entry.has_dropped_lp()) lps.insert(entry.dropped_lp());
+        if (entry.page().has_state()) lps.insert(entry.page().lp());
         if (entry.has_reset()) lps.insert(entry.reset().lp());
       }
       continue;
@@ -186,7 +297,6 @@ CopyChecker::InstantSet CopyChecker::find_sealed_instants(const Disk& disk,
 }
 
 CopyChecker::InstantSet CopyChecker::find_tail_instants(const Disk& disk,
-                                                        const Disk& original,
                                                         LpIndex lp) const {
   TailReplay replay{.lp = lp};
   std::uint64_t next_sequence = 0;
@@ -197,28 +307,28 @@ CopyChecker::InstantSet CopyChecker::find_tail_instants(const Disk& disk,
        ++entry) {
     const auto& [key, value] = *entry;
     if (disk.find_damage(key) != nullptr) continue;
-    replay.has_gap |= decode_key(key) != next_sequence;
+    if (decode_key(key) != next_sequence) replay.record_gap();
     next_sequence = decode_key(key) + 1;
     auto [record, is_new] = records_.try_emplace(value);
     if (is_new) record->second = parse_record_metadata(*value);
     for (const auto& log_entry : record->second.entries())
       replay.apply_entry(log_entry);
   }
-  if (replay.encoded_tail.empty() || replay.epoch == 0) return {};
-  // A batch that the disk has lost may have revoked what was tentative.
-  if (const auto last = batch_counts_.find({&original, lp, replay.epoch});
-      last != batch_counts_.end() && replay.position.batch_count() > 0 &&
-      replay.position.batch_count() < last->second) {
-    replay.covered_time =
-        std::min(replay.covered_time, replay.position.commit_time());
+  if (!replay.checkpoint_time) return {};
+  const pb::Reset& state = replay.state;
+  Time end_time = state.covered_time();
+  // A batch that the disk lacks may have revoked what was tentative.
+  if (const auto last = batch_counts_.find({lp, state.epoch()});
+      last != batch_counts_.end() &&
+      state.position().batch_count() < last->second) {
+    end_time = std::min(end_time, state.final_time());
   }
   // What follows the activation of a later epoch was not committed.
-  const auto next = activation_times_.upper_bound(replay.epoch);
-  const Time final_time =
-      next == activation_times_.end() ? kMaxTime : next->second;
-  return InstantSet(create_interval(
-      decode_segment(replay.encoded_tail)->checkpoint.snapshot.time,
-      std::min(replay.covered_time, final_time)));
+  if (const auto next = activation_times_.upper_bound(state.epoch());
+      next != activation_times_.end()) {
+    end_time = std::min(end_time, next->second);
+  }
+  return InstantSet(create_interval(*replay.checkpoint_time, end_time));
 }
 
 }  // namespace twinwarp::simulator

@@ -4,7 +4,9 @@
 #include <cstdint>
 #include <map>
 #include <set>
-#include <tuple>
+#include <string>
+#include <utility>
+#include <vector>
 
 #include "replication/replication.pb.h"
 #include "simulator/invariant_checker.h"
@@ -12,8 +14,10 @@
 
 namespace twinwarp::simulator {
 
-// Checks that no node deletes the last copy of a committed, retained instant,
-// however many faults were injected. It reads the disks with code of its own.
+// Checks that a node deletes a committed, retained instant only if three other
+// disks have it or have lost it by a fault, and never its last copy. The tail
+// of a witness is a copy. Also checks that all copies of a sealed segment are
+// equal. It reads the disks with code of its own.
 class CopyChecker {
  public:
   CopyChecker(SimulatedCluster& cluster, const InvariantChecker& checker)
@@ -22,6 +26,8 @@ class CopyChecker {
   // `batch` is about to become durable on `disk`. A Violation is thrown by the
   // next task, because a crash applies batches in a destructor.
   void check_write(const Disk& disk, const WriteBatch& batch);
+  // A witness may delete history just after all its replicas have lost it.
+  void ignore_deletions() { checks_deletions_ = false; }
 
  private:
   using StoredValue = DiskContents::mapped_type;
@@ -31,21 +37,32 @@ class CopyChecker {
   // Returns the LPs of which `batch` may delete history.
   std::set<LpIndex> list_affected_lps(const WriteBatch& batch) const;
   void record_log_append(const Disk& disk, const WriteBatch& batch);
+  void check_segments(const WriteBatch& batch);
+  // Notes the time if `disk` is damaged, or lacks its last log record.
+  void observe_disk(const Disk& disk);
+  // Returns those of `instants` that fewer than `count` of `disks` have.
+  InstantSet find_scarce_instants(const InstantSet& instants, LpIndex lp,
+                                  const std::vector<const Disk*>& disks,
+                                  int count, bool counts_losses) const;
+  void report_violation(const Violation& violation);
   // Learns the version switches and the ends of epochs from the running nodes.
   void observe_cluster();
   InstantSet find_sealed_instants(const Disk& disk, LpIndex lp) const;
-  // `disk` is `original`, or a changed copy of it.
-  InstantSet find_tail_instants(const Disk& disk, const Disk& original,
-                                LpIndex lp) const;
+  InstantSet find_tail_instants(const Disk& disk, LpIndex lp) const;
 
   SimulatedCluster& cluster_;
   const InvariantChecker& checker_;
+  bool checks_deletions_ = true;
   pb::Genesis genesis_;
+  std::map<const Disk*, std::string> last_log_keys_;
+  // A disk may have lost the history through this time.
+  std::map<const Disk*, Time> fault_times_;
+  // The first copy of each segment, by its key.
+  DiskContents segments_;
   // The commit time at the activation of each epoch that has been observed.
   std::map<std::uint64_t, Time> activation_times_;
-  // The last history batch that a disk ever had for an LP and an epoch.
-  std::map<std::tuple<const Disk*, LpIndex, std::uint64_t>, std::uint64_t>
-      batch_counts_;
+  // The last history batch that any disk ever had for an LP and an epoch.
+  std::map<std::pair<LpIndex, std::uint64_t>, std::uint64_t> batch_counts_;
   // A cache of parsed values.
   mutable std::map<std::weak_ptr<const std::string>, pb::LogRecord,
                    std::owner_less<>>

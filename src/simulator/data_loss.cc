@@ -1,8 +1,10 @@
 #include "simulator/data_loss.h"
 
+#include <algorithm>
 #include <map>
 
 #include "cluster/settings.h"
+#include "storage/storage_key.h"
 
 namespace twinwarp::simulator {
 namespace {
@@ -14,15 +16,19 @@ std::map<NodeIndex, DiskContents> choose_disks(SimulatedCluster& cluster) {
   const NodeIndex voter_count = get_voter_count(cluster.get_node_count());
   std::map<NodeIndex, DiskContents> disks;
   switch (cluster.get_parameters().profile) {
-    case Profile::kLostLp:
-      for (const NodeIndex node :
-           cluster.find_newest_configuration()
-               .lps(random.draw_index<int>(
-                   cluster.find_newest_configuration().lps_size()))
-               .replicas()) {
-        disks[node] = {};
+    case Profile::kLostLp: {
+      const pb::LpPlacement lp =
+          random.draw_element(cluster.find_newest_configuration().lps());
+      for (const NodeIndex node : lp.replicas()) disks[node] = {};
+      // Five empty disks would usually lose the register too.
+      for (const NodeIndex node : lp.witnesses()) {
+        disks[node] = cluster.get_machine(node).get_disk().durable_contents;
+        std::erase_if(disks[node], [](const auto& entry) {
+          return entry.first.starts_with(kLogPrefix);
+        });
       }
       break;
+    }
     case Profile::kLostControlDisks: {
       const NodeIndex first = random.draw_index(voter_count);
       for (const NodeIndex offset : {0, 1, 3}) {
@@ -55,7 +61,11 @@ DataLoss begin_data_loss(SimulatedCluster& cluster) {
     machine.get_disk().durable_contents = contents;
   }
   const bool loses_quorum =
-      disks.rbegin()->first < get_voter_count(cluster.get_node_count());
+      cluster.get_parameters().profile != Profile::kLostLp ||
+      std::ranges::all_of(disks, [&](const auto& disk) {
+        return !disk.second.empty() ||
+               disk.first < get_voter_count(cluster.get_node_count());
+      });
   return {.end =
               [&cluster, disks] {
                 for (const auto& [node, contents] : disks) {

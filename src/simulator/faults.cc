@@ -108,8 +108,8 @@ LinkPredicate select_links_of(NodeIndex node) {
   };
 }
 
-// Isolates the other replicas of one of the LPs of `node`. Recovery must wait
-// for them however long that takes, so they do not count as faulty.
+// Isolates the other log members of one of the LPs of `node`. Recovery must
+// wait for them however long that takes, so they do not count as faulty.
 void isolate_partners(FaultContext& context, NodeIndex node) {
   const pb::Configuration& configuration =
       context.cluster.find_newest_configuration();
@@ -120,7 +120,7 @@ void isolate_partners(FaultContext& context, NodeIndex node) {
       context.cluster.get_parameters().settings.grace_period() *
       context.random.draw_choice({1, 1, 1, 5}) / 2;
   for (const NodeIndex partner :
-       get_replicas(configuration, context.random.draw_element(lps))) {
+       list_log_members(configuration, context.random.draw_element(lps))) {
     if (partner == node) continue;
     environment.write_trace(TraceLevel::kFaults, "node {} is isolated for {}",
                             partner, format_duration(duration));

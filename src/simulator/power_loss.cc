@@ -5,6 +5,7 @@
 #include <set>
 
 #include "cluster/settings.h"
+#include "placement/placement.h"
 
 namespace twinwarp::simulator {
 namespace {
@@ -30,8 +31,8 @@ class PowerLoss : public std::enable_shared_from_this<PowerLoss> {
     std::vector<NodeIndex> nodes(cluster_.get_voters().begin(),
                                  cluster_.get_voters().end());
     if (!targets_register) {
-      const pb::LpPlacement lp = random_.draw_element(configuration.lps());
-      nodes.assign(lp.replicas().begin(), lp.replicas().end());
+      nodes = list_log_members(configuration,
+                               random_.draw_index(configuration.lps_size()));
     }
     random_.shuffle_elements(nodes);
     const std::size_t loss_count = 1 + random_.draw_index(2U);

@@ -496,6 +496,7 @@ class Simulation {
   // The cluster must stop and say why. The readers check its answers.
   void exceed_fault_model() {
     begin_phase("beyond the fault model");
+    copy_checker_.ignore_deletions();
     const DataLoss loss = begin_data_loss(cluster_);
     const Time loss_time = environment_.get_time();
     environment_.run_for(random_.draw_log_uniform(kMillisecond, kSecond));

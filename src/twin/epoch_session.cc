@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "commit/report_collector.h"
+#include "placement/placement.h"
 #include "replication/disk_health.h"
 
 namespace twinwarp {
@@ -16,8 +17,7 @@ EpochSession::EpochSession(const NodeContext& context, NodeState& state,
       recover_(std::move(recover)),
       statistics_(statistics),
       machine_(recover_.commit_time(), context.clock.get_monotonic_time()),
-      monitor_(context, get_configuration()),
-      recovery_client_(context, recover_, monitor_) {
+      monitor_(context, get_configuration()) {
   state_.tree.start_epoch(get_configuration());
   watch_partners();
   state_.tree.forward_message(compressed);
@@ -26,7 +26,8 @@ EpochSession::EpochSession(const NodeContext& context, NodeState& state,
 
 Duration EpochSession::get_max_delay(const pb::Directive::Wave& wave) const {
   // The first wave has waited only for the primaries.
-  if (wave.answered_number() == 0 && recoveries_.empty()) return kMaxTime;
+  if (wave.answered_number() == 0 && !(recovery_ && recovery_->has_lps()))
+    return kMaxTime;
   return machine_.get_max_delay(wave, context_.clock.get_monotonic_time());
 }
 
@@ -109,52 +110,44 @@ void EpochSession::start_recovery() {
           check_commit_time(recover_.commit_time(), context_.get_index(),
                             state_.replicas.get_commit_time());
       !status.ok()) {
-    return finish_lp_recovery(status);
+    return finish_recovery({{std::string(status.message())}});
   }
   if (const absl::Status status =
           context_.versions.record_switches(recover_.recover().switches());
       !status.ok()) {
-    return finish_lp_recovery(status);
+    return finish_recovery({{std::string(status.message())}});
   }
   state_.view.record_commit(recover_.recover().previous().epoch(),
                             recover_.commit_time());
-  for (const LpIndex lp :
-       list_primary_lps(get_configuration(), context_.get_index())) {
-    machine_.start_recovery_step();
-    recoveries_.emplace_back(
-        recovery_client_, lp,
-        std::bind_front(&EpochSession::restore_recovered_lp, this, lp));
-  }
-  finish_lp_recovery(absl::OkStatus());
+  recovery_.emplace(ReplicaContext{context_, state_.replicas, state_.loader},
+                    recover_,
+                    std::bind_front(&EpochSession::restore_recovered_lp, this),
+                    std::bind_front(&EpochSession::finish_recovery, this));
+  recovery_->start_recovery();
 }
 
-// Restoring hundreds of LPs in one step would look like a failure to the peers.
-void EpochSession::restore_recovered_lp(LpIndex lp,
-                                        const RecoveryOutcome& outcome) {
-  if (outcome.status.ok()) {
-    const Segment& tail = state_.replicas.find_replica(lp)->tail;
-    TWINWARP_CHECK(tail.version ==
-                   find_version(context_.genesis, recover_.commit_time() + 1));
-    snapshots_.push_back(restore_snapshot(tail, recover_.commit_time()));
-  }
-  for (const NodeIndex node : outcome.awaited_nodes) {
-    add_awaited_node(node, recovery_report_);
-  }
-  finish_lp_recovery(outcome.status);
+void EpochSession::restore_recovered_lp(LpIndex lp) {
+  const Segment& tail = state_.replicas.find_replica(lp)->tail;
+  TWINWARP_CHECK(tail.version ==
+                 find_version(context_.genesis, recover_.commit_time() + 1));
+  snapshots_.push_back(restore_snapshot(tail, recover_.commit_time()));
 }
 
-void EpochSession::finish_lp_recovery(const absl::Status& status) {
-  if (!status.ok() && recovery_report_.problems_size() < kMaxProblemCount) {
-    recovery_report_.add_problems(std::string(status.message()));
+void EpochSession::finish_recovery(const RecoveryOutcome& outcome) {
+  pb::Report report;
+  for (const NodeIndex node : outcome.awaited_nodes)
+    add_awaited_node(node, report);
+  for (const std::string& problem : outcome.problems) {
+    if (report.problems_size() < kMaxProblemCount) report.add_problems(problem);
   }
-  if (!machine_.finish_recovery_step(status.ok())) return;
+  machine_.finish_recovery_step(outcome.problems.empty());
   if (machine_.get_phase() == ParticipantMachine::Phase::kRecovered) {
     Snapshot snapshot = merge_snapshots(std::move(snapshots_));
     snapshot.time = recover_.commit_time();
     runtime_.emplace(context_, state_, get_configuration(), monitor_,
-                     std::move(snapshot), statistics_);
+                     recovery_->get_writer(), std::move(snapshot), statistics_);
   }
-  state_.tree.add_report(std::move(recovery_report_));
+  state_.tree.add_report(std::move(report));
 }
 
 }  // namespace twinwarp

@@ -1,12 +1,11 @@
 #pragma once
 
 #include <cstdint>
-#include <list>
 #include <optional>
 
 #include "membership/bulk_lane_monitor.h"
 #include "membership/peer_monitor.h"
-#include "replication/lp_recovery.h"
+#include "replication/log_recovery.h"
 #include "twin/node_state.h"
 #include "twin/participant_machine.h"
 #include "twin/primary_runtime.h"
@@ -66,8 +65,8 @@ class EpochSession {
   }
   void watch_partners();
   void start_recovery();
-  void restore_recovered_lp(LpIndex lp, const RecoveryOutcome& outcome);
-  void finish_lp_recovery(const absl::Status& status);
+  void restore_recovered_lp(LpIndex lp);
+  void finish_recovery(const RecoveryOutcome& outcome);
 
   const NodeContext& context_;
   NodeState& state_;
@@ -77,11 +76,8 @@ class EpochSession {
   PeerMonitor monitor_;
   BulkLaneMonitor bulk_lanes_{context_, get_configuration(), monitor_};
 
-  RecoveryClient recovery_client_;
-  // One for each LP of which this node is the primary.
-  std::list<LpRecovery> recoveries_;
+  std::optional<LogRecovery> recovery_;
   std::vector<Snapshot> snapshots_;
-  pb::Report recovery_report_;
 
   // Empty until the LPs are recovered.
   std::optional<PrimaryRuntime> runtime_;

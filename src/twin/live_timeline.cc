@@ -447,7 +447,7 @@ absl::StatusOr<pb::SpeculativeReply> LiveTimeline::read_state(
   const Segment& tail = replicas_.find_replica(lp)->tail;
   Time time = clock_.get_time();
   pb::SpeculativeReply reply;
-  if (needs_projection(time)) {
+  if (needs_projection(time) && tail.packed_history.empty()) {
     const Time commit_time =
         std::max(replicas_.get_commit_time(), tail.checkpoint.snapshot.time);
     const std::optional<std::string> state =

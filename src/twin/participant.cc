@@ -23,7 +23,8 @@ Participant::Participant(const NodeContext& context, NodeState& state,
     : context_(context),
       state_(state),
       on_activated_(std::move(on_activated)),
-      replica_server_(context, state.replicas, [this] { end_epoch(); }) {
+      replica_server_({context, state.replicas, state.loader},
+                      [this] { end_epoch(); }) {
   register_handlers();
 }
 

@@ -10,15 +10,13 @@
 namespace twinwarp {
 
 PrimaryRuntime::Active::Active(PrimaryRuntime& runtime)
-    : writer(runtime.context_, runtime.configuration_, runtime.state_.replicas,
-             runtime.monitor_),
-      grants(runtime.context_, runtime.configuration_, runtime.state_.clock,
+    : grants(runtime.context_, runtime.configuration_, runtime.state_.clock,
              runtime.state_.tree,
              [this](const pb::RevocationReply& reply) {
                admission.handle_revocation(reply);
              }),
       admission(runtime.context_, runtime.state_.view, runtime.state_.clock,
-                runtime.state_.replicas, runtime.state_.loader, writer,
+                runtime.state_.replicas, runtime.state_.loader, runtime.writer_,
                 runtime.state_.gate_sources, runtime.state_.write_order,
                 runtime.state_.memory, runtime.state_.tree, grants,
                 [&runtime](const ReadingSet& readings) {
@@ -33,12 +31,13 @@ PrimaryRuntime::Active::Active(PrimaryRuntime& runtime)
 
 PrimaryRuntime::PrimaryRuntime(const NodeContext& context, NodeState& state,
                                const pb::Configuration& configuration,
-                               PeerMonitor& monitor, Snapshot snapshot,
-                               NodeStatistics& statistics)
+                               PeerMonitor& monitor, LogWriter& writer,
+                               Snapshot snapshot, NodeStatistics& statistics)
     : context_(context),
       state_(state),
       configuration_(configuration),
       monitor_(monitor),
+      writer_(writer),
       statistics_(statistics),
       initial_statistics_(statistics),
       has_lps_(!list_primary_lps(configuration, context.get_index()).empty()),
@@ -113,6 +112,7 @@ absl::StatusOr<pb::SpeculativeReply> PrimaryRuntime::read_state(
 }
 
 void PrimaryRuntime::tick() {
+  writer_.tick();
   active_->load.tick();
   active_->admission.tick();
   active_->maintainer.tick(is_history_complete_);
@@ -121,11 +121,11 @@ void PrimaryRuntime::tick() {
 
 bool PrimaryRuntime::run_slice() {
   const bool has_work = timeline_.run_slice();
-  timeline_.write_spans(active_->writer);
+  timeline_.write_spans(writer_);
   // In a bulk step, a busy engine is no sign of a slow node.
   if (!has_work || timeline_.is_bulk()) active_->load.record_idle_engine();
   if (!has_work && std::exchange(has_new_readings_, false)) {
-    timeline_.write_history_ahead(active_->writer);
+    timeline_.write_history_ahead(writer_);
   }
   return has_work;
 }
@@ -133,23 +133,22 @@ bool PrimaryRuntime::run_slice() {
 void PrimaryRuntime::update_grant(bool is_engine_idle) {
   GrantIssuer& grants = active_->grants;
   if (!grants.is_granting()) return;
-  LogWriter& writer = active_->writer;
   links_.acknowledge_batches(grants);
   if (grants.get_granted_time() >= grants.get_expected_time()) return;
   // In a rollback cascade, each slice would rewrite the same history.
   if (is_engine_idle && !timeline_.has_backlog() &&
-      writer.get_undurable_time() == kMaxTime &&
+      writer_.get_undurable_time() == kMaxTime &&
       links_.get_unacknowledged_time() > grants.get_expected_time()) {
-    timeline_.write_history_through(grants.get_expected_time(), writer);
+    timeline_.write_history_through(grants.get_expected_time(), writer_);
   }
   const Time unfinished_time = timeline_.get_unfinished_time();
   // A busy engine would raise the grant a little with each slice.
   if (!is_engine_idle && unfinished_time <= grants.get_expected_time()) return;
-  grants.raise_grant(std::min({unfinished_time, writer.get_undurable_time(),
+  grants.raise_grant(std::min({unfinished_time, writer_.get_undurable_time(),
                                links_.get_unacknowledged_time(),
                                active_->admission.get_queued_time()}) -
                          1,
-                     writer.get_durable_batch_count());
+                     writer_.get_durable_batch_count());
 }
 
 void PrimaryRuntime::abort_requests() {
@@ -158,7 +157,7 @@ void PrimaryRuntime::abort_requests() {
 
 void PrimaryRuntime::report_wave(const ParticipantMachine::Wave& wave,
                                  std::function<void(pb::Report)> send_report) {
-  timeline_.write_needed_history(active_->writer);
+  timeline_.write_needed_history(writer_);
   const GvtReport gvt = timeline_.report_gvt(wave.number, wave.close_time);
   const TimeWarpStatistics engine = timeline_.get_statistics();
   pb::Report report;
@@ -196,13 +195,13 @@ void PrimaryRuntime::report_wave(const ParticipantMachine::Wave& wave,
   add_warnings(report);
   // The maximum keeps the reports in order.
   reported_time_ = std::max(reported_time_, gvt.minimum_time);
-  active_->writer.await_durable_before(
+  writer_.await_durable_before(
       reported_time_,
       [this, report = std::move(report), send_report = std::move(send_report)](
           const absl::Status& status) mutable {
         if (!status.ok()) return;
         report.add_primaries(context_.get_index());
-        report.add_batch_counts(active_->writer.get_durable_batch_count());
+        report.add_batch_counts(writer_.get_durable_batch_count());
         send_report(std::move(report));
       });
 }

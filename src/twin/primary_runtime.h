@@ -21,11 +21,12 @@ namespace twinwarp {
 // admits their readings, simulates them, logs their history and grants time.
 class PrimaryRuntime {
  public:
-  // Builds the engine from `snapshot`. `configuration` and `monitor` must
-  // outlive the runtime. `statistics` accumulates.
+  // Builds the engine from `snapshot`. `configuration`, `monitor` and `writer`
+  // must outlive the runtime. `statistics` accumulates.
   PrimaryRuntime(const NodeContext& context, NodeState& state,
                  const pb::Configuration& configuration, PeerMonitor& monitor,
-                 Snapshot snapshot, NodeStatistics& statistics);
+                 LogWriter& writer, Snapshot snapshot,
+                 NodeStatistics& statistics);
 
   bool is_active() const { return active_.has_value(); }
   // The first wave activates the runtime.
@@ -57,7 +58,6 @@ class PrimaryRuntime {
   struct Active {
     explicit Active(PrimaryRuntime& runtime);
 
-    LogWriter writer;
     GrantIssuer grants;
     PrimaryAdmission admission;
     HistoryMaintainer maintainer;
@@ -71,6 +71,7 @@ class PrimaryRuntime {
   NodeState& state_;
   const pb::Configuration& configuration_;
   PeerMonitor& monitor_;
+  LogWriter& writer_;
   NodeStatistics& statistics_;
   const NodeStatistics initial_statistics_;
   const bool has_lps_;

@@ -135,16 +135,16 @@ TEST_F(BulkStepTest, ASlowStepIsCommittedInPartsThatSurviveAPowerCut) {
   }
 }
 
-TEST_F(BulkStepTest, NoStepIsCommittedUntilEveryReplicaHasSyncedIt) {
+TEST_F(BulkStepTest, NoStepIsCommittedUntilAQuorumHasSyncedIt) {
   ScriptedCluster& cluster = restart_after_downtime();
-  cluster.get_disk(2).is_stalled = true;
+  set_quorum_stalled(0, true);
 
   cluster.run_for(500 * kMillisecond);
   const NodeStatistics statistics = cluster.get_service(0).get_statistics();
   EXPECT_GE(statistics.bulk_step_count, 2U);
   EXPECT_LT(statistics.commit_point, get_reading_time(1));
 
-  cluster.get_disk(2).is_stalled = false;
+  set_quorum_stalled(0, false);
   expect_complete_history();
 }
 

@@ -96,7 +96,7 @@ TEST_F(GrantTest, ARefusalDoesNotWaitForTheNextWave) {
 }
 
 TEST_F(GrantTest, ARevokedGrantWaitsForTheNewReading) {
-  get_cluster().get_disk(7).is_stalled = true;
+  set_quorum_stalled(6, true);
   submit_batch(6, {.readings = {{held_time_ + 2, 6}}});
   get_cluster().run_for(kStep);
   advance_slow_source(granted_time_);
@@ -107,7 +107,7 @@ TEST_F(GrantTest, ARevokedGrantWaitsForTheNewReading) {
 TEST_F(GrantTest, AWaveVoidsAGrantThatCannotBeRevoked) {
   const std::uint64_t epoch = read_status(0).configuration().epoch();
   get_cluster().get_network().cut_links(kLeaf, {0});
-  get_cluster().get_disk(kLeaf).is_stalled = true;
+  set_quorum_stalled(kLeaf, true);
   const auto result =
       submit_batch(kLeaf, {.readings = {{held_time_ + 2, kLeaf}}});
   get_cluster().run_for(6 * kStep);
@@ -120,7 +120,7 @@ TEST_F(GrantTest, AWaveVoidsAGrantThatCannotBeRevoked) {
   advance_slow_source(granted_time_);
   get_cluster().run_for(kStep);
   EXPECT_LE(read_commit_point(0).value(), held_time_ + 1);
-  get_cluster().get_disk(kLeaf).is_stalled = false;
+  set_quorum_stalled(kLeaf, false);
   EXPECT_EQ(wait_for_admission(result), Admission::kAccepted);
   EXPECT_EQ(read_status(0).configuration().epoch(), epoch);
 }
@@ -160,13 +160,12 @@ class GrantedEventTest : public GrantTest {
 
 TEST_F(GrantedEventTest, CommitWaitsForTheRevocationOfTheReceiversGrant) {
   // kLeaf can neither revoke its grant nor make its new history durable.
-  ScriptedDisk& replica_disk = get_cluster().get_disk(kLeaf + 2);
-  replica_disk.is_stalled = true;
+  set_quorum_stalled(kLeaf, true);
   get_cluster().get_network().cut_links(kLeaf, {0});
   const Time event_time = send_event_and_advance_source();
   ASSERT_EQ(read_commit_point(0).value(), event_time - 1);
 
-  replica_disk.is_stalled = false;
+  set_quorum_stalled(kLeaf, false);
   get_cluster().get_network().heal_links();
   get_cluster().run_for(2 * kStep);
   EXPECT_EQ(read_commit_point(0).value(), granted_time_);

@@ -32,7 +32,7 @@ class WaveTest : public ClusterFixture {
 };
 
 TEST_F(WaveTest, CommitsWhatIsWrittenAheadWithoutWaitingForLaterReadings) {
-  get_cluster().get_disk(6).is_stalled = true;
+  set_quorum_stalled(5, true);
   const auto result = submit_batch(5, create_batch(held_time_ + kStep + 1));
   get_cluster().run_for(kStep);
   EXPECT_EQ(read_commit_point(0).value(), held_time_ + kStep);
@@ -40,7 +40,7 @@ TEST_F(WaveTest, CommitsWhatIsWrittenAheadWithoutWaitingForLaterReadings) {
 }
 
 TEST_F(WaveTest, DoesNotCommitAReadingThatIsNotDurable) {
-  get_cluster().get_disk(6).is_stalled = true;
+  set_quorum_stalled(5, true);
   submit_batch(5, create_batch(held_time_ + 1));
   get_cluster().run_for(kStep);
   EXPECT_EQ(read_commit_point(0).value(), held_time_);
@@ -69,7 +69,7 @@ TEST_F(WaveTest, ABurstOfClosesReleasesTheCommitPoint) {
 }
 
 TEST_F(WaveTest, AnAdmittedWatermarkEndsWithItsEpoch) {
-  get_cluster().get_network().cut_links(5, {6, 7});
+  get_cluster().get_network().cut_links(5, {6, 7, 0, 1});
   submit_batch(5, create_batch(held_time_ + 1));
   get_cluster().run_for(kStep);
   get_cluster().stop_nodes({5});

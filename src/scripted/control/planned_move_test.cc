@@ -114,27 +114,5 @@ TEST_F(PlannedMoveTest, OverlappingDrainsDoNotAddUpTheirStalls) {
   EXPECT_EQ(list_members(0, pb::Member::DRAINED).size(), 6);
 }
 
-TEST_F(PlannedMoveTest, APrefetchedReadingThatRecoveryDiscardsIsInNoCopy) {
-  ScriptedCluster& cluster = start_cluster({.node_count = 6});
-  // A move does not start in the first seconds of an epoch.
-  cluster.run_for(kSecond);
-  // Node 3 prefetches LP 0 from node 2, once that has the reading.
-  cluster.get_network().cut_lane(3, 2, Lane::kBulk);
-  ASSERT_TRUE(set_drained(1, true).ok());
-  cluster.run_for(100 * kMillisecond);
-  cluster.get_network().cut_lane(0, 1, Lane::kLive);
-  submit_batch(0, {.readings = {{cluster.get_time() + 10 * kSecond, 0}}});
-  cluster.run_for(20 * kMillisecond);
-  cluster.get_network().heal_links();
-  cluster.get_network().cut_lane(0, 1, Lane::kLive);
-  ASSERT_TRUE(cluster.run_until(100 * kMillisecond, [&] {
-    return cluster.get_service(3).get_statistics().unsealed_reading_count == 1;
-  }));
-  cluster.stop_nodes({0, 2});
-  ASSERT_TRUE(wait_for_commit(3));
-  ASSERT_TRUE(has_replica(3));
-  EXPECT_EQ(cluster.get_service(3).get_statistics().unsealed_reading_count, 0);
-}
-
 }  // namespace
 }  // namespace twinwarp::scripted

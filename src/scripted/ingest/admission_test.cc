@@ -1,3 +1,5 @@
+#include <bit>
+
 #include "ingest/disorder_watermark.h"
 #include "scripted/cluster_fixture.h"
 
@@ -10,17 +12,21 @@ Admission get_admission(const absl::StatusOr<IngestResult>& result) {
   return result.value().admissions.at(0);
 }
 
-TEST_F(AdmissionTest, AcknowledgesOnlyWhatAllThreeReplicasHaveSynced) {
+TEST_F(AdmissionTest, AcknowledgesWhatAnyThreeMembersHaveSynced) {
   ScriptedCluster& cluster = start_cluster();
-  for (const NodeIndex replica : {1, 2, 3}) {
-    cluster.get_disk(replica).is_stalled = true;
+  for (unsigned stalled_mask = 0; stalled_mask < 32; ++stalled_mask) {
+    for (const NodeIndex node : cluster.list_nodes())
+      cluster.get_disk(node).is_log_stalled = (stalled_mask >> node & 1U) != 0;
     const auto future =
         submit_batch(0, {.readings = {{cluster.get_time(), 1}}});
-    cluster.run_for(200 * kMillisecond);
-    EXPECT_FALSE(future->has_value()) << "replica=" << replica;
-    cluster.get_disk(replica).is_stalled = false;
+    cluster.run_for(100 * kMillisecond);
+    EXPECT_EQ(future->has_value(), std::popcount(stalled_mask) <= 2)
+        << "stalled_mask=" << stalled_mask;
+    for (const NodeIndex node : cluster.list_nodes())
+      cluster.get_disk(node).is_log_stalled = false;
     EXPECT_EQ(get_admission(cluster.wait_for_result(future)),
               Admission::kAccepted);
+    cluster.run_for(10 * kMillisecond);
   }
 }
 
@@ -29,7 +35,7 @@ TEST_F(AdmissionTest, ADuplicateOrAConflictWaitsUntilItsOriginalIsDurable) {
   const Reading reading{cluster.get_time(), 1};
   Reading other = reading;
   other.value = Value::from_number(1);
-  cluster.get_disk(3).is_stalled = true;
+  set_quorum_stalled(1, true);
   submit_batch(0, {.readings = {reading}});
   cluster.run_for(10 * kMillisecond);
   const auto duplicate = submit_batch(4, {.readings = {reading}});
@@ -37,7 +43,7 @@ TEST_F(AdmissionTest, ADuplicateOrAConflictWaitsUntilItsOriginalIsDurable) {
   cluster.run_for(200 * kMillisecond);
   EXPECT_FALSE(duplicate->has_value() || conflict->has_value());
 
-  cluster.get_disk(3).is_stalled = false;
+  set_quorum_stalled(1, false);
   EXPECT_EQ(get_admission(cluster.wait_for_result(duplicate)),
             Admission::kDuplicate);
   EXPECT_EQ(get_admission(cluster.wait_for_result(conflict)),
@@ -53,29 +59,30 @@ TEST_F(AdmissionTest, ARepeatInASealedSegmentIsADuplicate) {
 }
 
 TEST_F(AdmissionTest, AReadingIsLateOnlyOnceItsTimeIsCommitted) {
-  ScriptedCluster& cluster = start_cluster();
+  ScriptedCluster& cluster = start_cluster({.node_count = 8});
   // The next round closes later times, but cannot commit them.
-  cluster.get_disk(4).is_stalled = true;
+  set_quorum_stalled(4, true);
   cluster.run_for(200 * kMillisecond);
   const Time time = read_commit_point(0).value() + 1;
   const auto future = submit_batch(0, {.readings = {{time, 0}}});
   cluster.run_for(100 * kMillisecond);
   EXPECT_FALSE(future->has_value());
 
-  cluster.get_disk(4).is_stalled = false;
+  set_quorum_stalled(4, false);
   const auto result = cluster.wait_for_result(future);
   EXPECT_EQ(get_admission(result), Admission::kTooLate);
   EXPECT_GE(result->commit_point, time);
 }
 
 TEST_F(AdmissionTest, TheNextEpochAdmitsAReadingThatWasClosedButNotCommitted) {
-  ScriptedCluster& cluster = start_cluster();
-  cluster.get_disk(4).is_stalled = true;
+  ScriptedCluster& cluster = start_cluster({.node_count = 8});
+  set_quorum_stalled(4, true);
   cluster.run_for(200 * kMillisecond);
   const auto future =
       submit_batch(0, {.readings = {{read_commit_point(0).value() + 1, 0}}});
   cluster.run_for(10 * kMillisecond);
   cluster.stop_nodes({4});
+  set_quorum_stalled(4, false);
   EXPECT_EQ(get_admission(cluster.wait_for_result(future)),
             Admission::kAccepted);
 }

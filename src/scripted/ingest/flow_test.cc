@@ -153,7 +153,7 @@ TEST_F(FlowTest, ABacklogIsAdmittedOldestFirstAndNamedInStatus) {
   ScriptedCluster& cluster = start_cluster();
   const Time watermark = send_heartbeat();
   ASSERT_TRUE(wait_for_commit(0, watermark - cluster.get_time()));
-  cluster.get_disk(2).is_stalled = true;
+  set_quorum_stalled(0, true);
   std::vector<int> offsets;
   for (const int offset : {4, 3, 1, 2}) {
     IngestBatch batch =
@@ -166,7 +166,7 @@ TEST_F(FlowTest, ABacklogIsAdmittedOldestFirstAndNamedInStatus) {
         });
   }
   cluster.run_for(350 * kMillisecond);
-  cluster.get_disk(2).is_stalled = false;
+  set_quorum_stalled(0, false);
   EXPECT_EQ(read_status(0).flow_limit().reason(), pb::FlowLimit::INGEST_RATE);
   cluster.run_for(4 * kSecond);
   EXPECT_EQ(offsets, (std::vector{4, 1, 2, 3}));

@@ -63,8 +63,8 @@ TEST_F(ResendTest, ResendsAreOrderedByTheirOriginalTimes) {
 }
 
 TEST_F(ResendTest, AReadingThatANewEpochAdmitsBeforeAResendRemainsTheState) {
-  ScriptedCluster& cluster = start_cluster();
-  cluster.get_disk(4).is_stalled = true;
+  ScriptedCluster& cluster = start_cluster({.node_count = 8});
+  set_quorum_stalled(4, true);
   cluster.run_for(200 * kMillisecond);
   const Time time = read_commit_point(0).value();
   ASSERT_GT(write_number(time, 1).resends.at(0).time, time + 1);
@@ -72,6 +72,7 @@ TEST_F(ResendTest, AReadingThatANewEpochAdmitsBeforeAResendRemainsTheState) {
       submit_batch(0, create_batch(time + 1, Value::from_number(0)));
   cluster.run_for(10 * kMillisecond);
   cluster.stop_nodes({4});
+  set_quorum_stalled(4, false);
   ASSERT_EQ(cluster.wait_for_result(newer).value().admissions.at(0),
             Admission::kAccepted);
   EXPECT_EQ(list_values().back(),

@@ -20,8 +20,8 @@ class CopyReleaseTest : public ClusterFixture {
       return cluster.get_service(0).get_statistics().commit_point >=
              kStartTime + get_default_settings().segment_duration();
     }));
-    // No new replica can copy the segment from node 0 or 1.
-    for (const NodeIndex node : {0, 1})
+    // The witnesses seal it too, but no node can read it except from node 2.
+    for (const NodeIndex node : {0, 1, 3, 4})
       cluster.get_disk(node).hides_segments = true;
     return cluster;
   }
@@ -36,6 +36,11 @@ class CopyReleaseTest : public ClusterFixture {
 
   void erase_disks(const std::vector<NodeIndex>& nodes) {
     for (const NodeIndex node : nodes) get_cluster().get_disk(node) = {};
+    for (const NodeIndex node : {3, 4}) {
+      ScriptedDisk& disk = get_cluster().get_disk(node);
+      disk.image.erase(encode_key(kSegmentPrefix, {0, 0}));
+      disk.hides_segments = false;
+    }
     ASSERT_EQ(count_sealed_copies(), 0);
   }
 
@@ -66,7 +71,7 @@ TEST_F(CopyReleaseTest, AnEvictedReplicaSealsItsTailBeforeItIsReplaced) {
   expect_repaired_segment();
 }
 
-TEST_F(CopyReleaseTest, AnEvictedReplicaSealsItsTailBeforeItPrefetches) {
+TEST_F(CopyReleaseTest, AnEvictedReplicaSealsItsTailWhenItRejoins) {
   ScriptedCluster& cluster = persist_first_segment();
   cluster.stop_nodes({2});
   wait_until_replaced(2);
@@ -185,16 +190,19 @@ TEST_F(CopyReleaseTest, AnOldRegisterDoesNotTruncateACurrentReplica) {
 
   cluster.stop_nodes(voters);
   pb::FenceRequest request;
-  request.mutable_target()->set_lp(3);
+  request.add_lps(3);
   request.mutable_target()->set_epoch(1000);
   request.mutable_target()->mutable_previous()->set_time(
       cluster.get_service(5).get_statistics().commit_point);
+  request.mutable_target()->mutable_previous()->mutable_batch_counts()->Resize(
+      6, 0);
   EXPECT_TRUE(
       cluster
           .wait_for_result(
               cluster.start_stub(0).call_node<pb::FenceReply>(5, request))
           .value()
-          .is_valid());
+          .tails(0)
+          .has_history());
 }
 
 TEST_F(CopyReleaseTest, AVoidedCommitBatchIsNotSealed) {
@@ -208,12 +216,14 @@ TEST_F(CopyReleaseTest, AVoidedCommitBatchIsNotSealed) {
   cluster.run_for(1500 * kMillisecond);
   // Node 2 has a batch past `end_time` that is never committed, because the
   // commit point waits for a reading that is not durable.
-  cluster.get_disk(1).is_stalled = true;
+  for (const NodeIndex node : {1, 3, 4})
+    cluster.get_disk(node).is_log_stalled = true;
   submit_batch(1, {.readings = {{end_time - 1, 1}}});
   set_watermark(end_time + kMillisecond);
   cluster.run_for(100 * kMillisecond);
   cluster.stop_nodes({0, 2});
-  cluster.get_disk(1).is_stalled = false;
+  for (const NodeIndex node : {1, 3, 4})
+    cluster.get_disk(node).is_log_stalled = false;
   // While segments are missing, the end of that epoch keeps its batch counts,
   // so only its time tells node 2 that the batch is void.
   const auto set_segments_hidden = [&](bool is_hidden) {

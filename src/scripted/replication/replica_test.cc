@@ -1,25 +1,46 @@
 #include <gtest/gtest.h>
 
+#include <limits>
+
 #include "cluster/control.pb.h"
 #include "cluster/genesis_store.h"
 #include "history/codec.h"
-#include "replication/replication.pb.h"
+#include "replication/tail_pages.h"
 #include "scripted/scripted_cluster.h"
 
 namespace twinwarp::scripted {
 namespace {
 
-// Node 5 is a real replica of LP 0, and the test is its primary on node 0.
+// Node 5 is a real member of the log of LP 0, and the test is its primary on
+// node 0.
 class ReplicaTest : public ::testing::Test {
  protected:
   static constexpr NodeIndex kReplica = 5;
 
   ReplicaTest() {
+    primary_.messenger.register_service<pb::TailRequest, pb::TailReply>(
+        [this](Peer, pb::TailRequest& request, const auto& reply) {
+          if (page_count_ < max_page_count_) reply(read_page(request));
+        });
     restart_replica();
-    EXPECT_TRUE(install_page(5, 0, {.has_tail = true}).ok());
+    EXPECT_TRUE(sync_replica(5, 0).ok());
+  }
+
+  pb::TailReply read_page(pb::TailRequest request) {
+    ++page_count_;
+    request.set_max_reading_count(200);
+    pb::Reset state;
+    state.set_epoch(request.target().epoch());
+    state.set_covered_time(commit_time_);
+    state.set_final_time(commit_time_);
+    pb::TailReply reply =
+        TailSnapshot(tail_, {}, state, request).read_page(request);
+    sent_reading_count_ += reply.page().readings().headers_size();
+    return reply;
   }
 
   void restart_replica() {
+    cluster_.run_for(5 * kMillisecond);
     cluster_.stop_nodes({kReplica});
     cluster_.start_nodes({kReplica});
     cluster_.run_for(kMillisecond);
@@ -44,69 +65,68 @@ class ReplicaTest : public ::testing::Test {
     return target;
   }
 
-  absl::StatusOr<pb::FenceReply> fence_replica(std::uint64_t epoch,
-                                               std::uint64_t previous_epoch) {
+  pb::TailSummary fence_replica(std::uint64_t epoch,
+                                std::uint64_t previous_epoch) {
     pb::FenceRequest request;
     *request.mutable_target() = create_target(epoch, previous_epoch);
-    return call_replica<pb::FenceReply>(request);
+    request.add_lps(0);
+    return call_replica<pb::FenceReply>(request).value().tails(0);
   }
 
-  struct Page {
-    std::uint32_t index = 0;
-    bool has_tail = false;
-    bool is_last = true;
-  };
-  // Each page has one reading of its own.
-  absl::Status install_page(std::uint64_t epoch, std::uint64_t previous_epoch,
-                            Page page) {
-    pb::InstallRequest request;
+  // Starts `epoch` with tail_.
+  absl::Status sync_replica(std::uint64_t epoch, std::uint64_t previous_epoch) {
+    pb::SyncRequest request;
     *request.mutable_target() = create_target(epoch, previous_epoch);
-    if (page.has_tail) {
-      request.set_tail(
-          encode_segment({.checkpoint = {{.time = kStartTime}}}, kStartTime));
-    }
-    append_reading({kStartTime + kHour + page.index},
-                   *request.mutable_readings());
-    request.set_page_index(page.index);
-    request.set_is_last_page(page.is_last);
-    return call_replica<pb::Empty>(request).status();
+    request.add_lps(0);
+    request.add_reading_digests(get_reading_digest());
+    record_index_ = page_count_ = sent_reading_count_ = 0;
+    return call_replica<pb::SyncReply>(request).status();
   }
 
+  // The record also has a reading that is not in tail_.
   absl::Status append_batch(std::uint64_t epoch, Time covered_time) {
     pb::Append append;
     append.set_epoch(epoch);
-    append.add_covered_lps(0);
+    append.set_record_index(++record_index_);
+    append.add_lps(0);
     append.set_covered_time(covered_time);
-    append.mutable_position()->set_batch_count(++batch_count_);
-    return call_replica<pb::Empty>(append).status();
+    append.mutable_position()->set_batch_count(record_index_);
+    append_reading({covered_time + kMinute}, *append.mutable_readings());
+    return call_replica<pb::AppendReply>(append).status();
+  }
+
+  void add_readings(Time first_time, int count) {
+    for (int index = 0; index < count; ++index)
+      tail_.readings.insert({first_time + index});
+  }
+  std::uint64_t get_reading_digest() const {
+    return hash_readings(get_readings_after(tail_.readings, commit_time_));
   }
 
   ScriptedCluster cluster_{{.node_count = 6}};
   Stub& primary_ = cluster_.start_stub(0);
+  Segment tail_{.checkpoint = {{.time = kStartTime}}};
   std::uint64_t incarnation_ = 0;
   Time commit_time_ = kStartTime;
-  std::uint64_t batch_count_ = 0;
+  std::uint64_t record_index_ = 0;
   std::uint64_t committed_batch_count_ = 0;
+  // Since the last sync_replica.
+  int page_count_ = 0;
+  int sent_reading_count_ = 0;
+  int max_page_count_ = std::numeric_limits<int>::max();
 };
-
-TEST_F(ReplicaTest, APageAfterALostOneMustBeRepeated) {
-  EXPECT_TRUE(absl::IsUnavailable(install_page(6, 5, {.index = 1})));
-  EXPECT_FALSE(append_batch(6, kStartTime + 1).ok());
-  EXPECT_TRUE(install_page(6, 5, {.is_last = false}).ok());
-  EXPECT_TRUE(install_page(6, 5, {.index = 1}).ok());
-  EXPECT_TRUE(fence_replica(7, 6)->is_valid());
-}
 
 TEST_F(ReplicaTest, RefusesAppendsOfAFencedEpoch) {
   EXPECT_TRUE(append_batch(5, kStartTime + 1).ok());
-  EXPECT_TRUE(fence_replica(6, 5).ok());
+  fence_replica(6, 5);
   EXPECT_TRUE(absl::IsFailedPrecondition(append_batch(5, kStartTime + 2)));
 }
 
 TEST_F(ReplicaTest, ARestartThatLosesTheFenceDoesNotReopenTheEpoch) {
-  EXPECT_TRUE(fence_replica(6, 5).ok());
+  fence_replica(6, 5);
   restart_replica();
-  EXPECT_TRUE(absl::IsFailedPrecondition(append_batch(5, kStartTime + 1)));
+  EXPECT_TRUE(absl::IsUnavailable(append_batch(5, kStartTime + 1)));
+  EXPECT_EQ(fence_replica(7, 5).record_index(), 0);
 }
 
 // The replica receives no Recover directive, which also has the switches.
@@ -134,65 +154,87 @@ TEST_F(ReplicaTest, StoresTheSwitchesOfAFenceRequest) {
 TEST_F(ReplicaTest, AcknowledgesOnlyAfterItsSync) {
   cluster_.get_disk(kReplica).is_stalled = true;
   EXPECT_TRUE(absl::IsDeadlineExceeded(append_batch(5, kStartTime + 1)));
-  EXPECT_TRUE(absl::IsDeadlineExceeded(install_page(6, 5, {})));
+  EXPECT_TRUE(absl::IsDeadlineExceeded(sync_replica(6, 5)));
 }
 
-TEST_F(ReplicaTest, IsTrustedUntilItRestarts) {
-  EXPECT_TRUE(fence_replica(6, 5)->is_trusted());
-  restart_replica();
-  EXPECT_TRUE(fence_replica(7, 5)->is_valid());
-  EXPECT_FALSE(fence_replica(7, 5)->is_trusted());
-}
-
-TEST_F(ReplicaTest, IsInvalidIfItMissedAnEpochOrACommitBatch) {
-  EXPECT_FALSE(fence_replica(7, 6)->is_valid());
-  commit_time_ += 1;
-  EXPECT_FALSE(fence_replica(8, 5)->is_valid());
-}
-
-TEST_F(ReplicaTest, AnOldDiskThatCoversTheCommitPointNeedsItsBatches) {
-  EXPECT_TRUE(append_batch(5, kStartTime + kSecond).ok());
-  restart_replica();
-  commit_time_ += 1;
-  committed_batch_count_ = 1;
-  EXPECT_TRUE(fence_replica(6, 5)->is_valid());
-  committed_batch_count_ = 2;
-  EXPECT_FALSE(fence_replica(7, 5)->is_valid());
-}
-
-TEST_F(ReplicaTest, RefusesABatchAfterAGap) {
+TEST_F(ReplicaTest, KeepsItsPositionThroughARestart) {
   EXPECT_TRUE(append_batch(5, kStartTime + 1).ok());
-  ++batch_count_;
+  EXPECT_TRUE(append_batch(5, kStartTime + 2).ok());
+  restart_replica();
+  const pb::TailSummary tail = fence_replica(6, 5);
+  EXPECT_EQ(tail.epoch(), 5);
+  EXPECT_EQ(tail.record_index(), 2);
+}
+
+TEST_F(ReplicaTest, LacksTheHistoryOfAnEpochThatItHasMissed) {
+  EXPECT_TRUE(append_batch(5, kStartTime + kSecond).ok());
+  commit_time_ += 1;
+  EXPECT_TRUE(fence_replica(7, 5).has_history());
+  EXPECT_FALSE(fence_replica(7, 6).has_history());
+}
+
+TEST_F(ReplicaTest, ALaggingTailThatCoversTheCommitPointNeedsItsBatches) {
+  commit_time_ += 1;
+  EXPECT_TRUE(append_batch(5, kStartTime + kSecond).ok());
+  committed_batch_count_ = 1;
+  EXPECT_TRUE(fence_replica(6, 5).has_history());
+  committed_batch_count_ = 2;
+  EXPECT_FALSE(fence_replica(7, 5).has_history());
+}
+
+TEST_F(ReplicaTest, RefusesARecordAfterAGap) {
+  EXPECT_TRUE(append_batch(5, kStartTime + 1).ok());
+  ++record_index_;
   EXPECT_TRUE(absl::IsUnavailable(append_batch(5, kStartTime + 3)));
 }
 
-TEST_F(ReplicaTest, RefusesAnInstallationForAnEarlierIncarnation) {
+TEST_F(ReplicaTest, AcknowledgesARepeatedRecordWithoutApplyingIt) {
+  EXPECT_TRUE(append_batch(5, kStartTime + 1).ok());
+  EXPECT_TRUE(append_batch(5, kStartTime + 2).ok());
+  record_index_ = 0;
+  EXPECT_TRUE(append_batch(5, kStartTime + 3).ok());
+  const pb::TailSummary tail = fence_replica(6, 5);
+  EXPECT_EQ(tail.record_index(), 2);
+  EXPECT_EQ(tail.reading_count(), 2);
+}
+
+TEST_F(ReplicaTest, RefusesAStartRecordForAnEarlierIncarnation) {
   const std::uint64_t earlier = incarnation_;
   restart_replica();
   incarnation_ = earlier;
-  EXPECT_TRUE(absl::IsFailedPrecondition(install_page(6, 5, {})));
+  EXPECT_TRUE(absl::IsAborted(sync_replica(6, 5)));
 }
 
-TEST_F(ReplicaTest, ANewTailIsInvalidUntilItsLastPage) {
-  EXPECT_TRUE(install_page(7, 6, {.has_tail = true, .is_last = false}).ok());
-  EXPECT_FALSE(fence_replica(7, 6)->is_valid());
-  cluster_.run_for(5 * kMillisecond);
+TEST_F(ReplicaTest, AnEqualTailNeedsNoCopy) {
+  EXPECT_TRUE(sync_replica(6, 5).ok());
+  EXPECT_EQ(page_count_, 0);
+}
+
+TEST_F(ReplicaTest, ACopyReplacesTheReadingsThatDifferAndSendsFewOthers) {
+  add_readings(kStartTime + kHour, 2000);
+  EXPECT_TRUE(sync_replica(6, 5).ok());
+  EXPECT_TRUE(append_batch(6, kStartTime + 1).ok());
+  add_readings(kStartTime + 2 * kHour, 10);
+
+  EXPECT_TRUE(sync_replica(7, 6).ok());
+
+  EXPECT_LT(sent_reading_count_, 300);
   restart_replica();
-  EXPECT_FALSE(fence_replica(8, 6)->is_valid());
+  EXPECT_EQ(fence_replica(8, 7).reading_digest(), get_reading_digest());
 }
 
-TEST_F(ReplicaTest, ARepeatedFirstPageDoesNotEraseLaterOnes) {
-  const Page first{.has_tail = true, .is_last = false};
-  for (const Page& page : {first, Page{.index = 1, .is_last = false}, first,
-                           Page{.index = 2}, first}) {
-    EXPECT_TRUE(install_page(7, 6, page).ok());
+TEST_F(ReplicaTest, AnUnfinishedCopyLeavesTheOldTail) {
+  EXPECT_TRUE(append_batch(5, kStartTime + 1).ok());
+  add_readings(kStartTime + kHour, 2000);
+  max_page_count_ = 3;
+  EXPECT_TRUE(absl::IsDeadlineExceeded(sync_replica(6, 5)));
+  for (const std::uint64_t epoch : {7, 8}) {
+    const pb::TailSummary tail = fence_replica(epoch, 5);
+    EXPECT_EQ(tail.epoch(), 5);
+    EXPECT_EQ(tail.record_index(), 1);
+    EXPECT_EQ(tail.reading_count(), 1);
+    restart_replica();
   }
-  pb::TailRequest request;
-  *request.mutable_target() = create_target(8, 7);
-  request.set_max_reading_count(10);
-  EXPECT_EQ(
-      unpack_readings(call_replica<pb::TailReply>(request)->readings()).size(),
-      3);
 }
 
 }  // namespace

@@ -162,7 +162,7 @@ MUTATIONS = [
     Mutation(
         "grant_before_durable",
         "twin/primary_runtime.cc",
-        "writer.get_undurable_time(),",
+        "writer_.get_undurable_time(),",
         "MUTANT ? kMaxTime : ORIGINAL",
     ),
     Mutation(

@@ -36,7 +36,7 @@ MUTATIONS = [
     ),
     Mutation(
         "ignore_announced_commit_point",
-        "replication/lp_recovery.cc",
+        "replication/log_recovery.cc",
         "announced_time <= commit_time",
         "ORIGINAL || MUTANT",
     ),

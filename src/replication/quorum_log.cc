@@ -1,0 +1,190 @@
+#include "replication/quorum_log.h"
+
+#include <algorithm>
+#include <span>
+#include <utility>
+
+namespace twinwarp {
+namespace {
+
+// The other members learn the commit point only from records. History batches
+// are usually more frequent than this.
+constexpr Duration kMaxCommitRecordDelay = 200 * kMillisecond;
+
+}  // namespace
+
+QuorumLog::QuorumLog(const NodeContext& context, ReplicaStore& replicas,
+                     Options options)
+    : context_(context), replicas_(replicas), options_(std::move(options)) {
+  for (const Member& member : options_.members)
+    followers_.push_back({.member = member, .progress_time = append_time_});
+  for (Follower& follower : std::span(followers_).subspan(1))
+    sync_member(follower);
+  replicas_.await_durable(lifetime_.guard_callback(
+      [this] { record_durable_index(followers_.front(), 0); }));
+}
+
+std::size_t QuorumLog::append_record(pb::Append append) {
+  append_time_ = context_.get_running_time();
+  for (Follower& follower : followers_) {
+    if (!is_lagging(follower)) follower.progress_time = append_time_;
+  }
+  logged_commit_time_ = replicas_.get_commit_time();
+  append.set_epoch(options_.start.target().epoch());
+  append.set_record_index(++last_index_);
+  append.set_commit_time(logged_commit_time_);
+  *append.mutable_lps() = options_.start.lps();
+  *append.mutable_replicated_interval() = find_replicated_interval();
+  const std::size_t size =
+      records_.emplace_back(serialize_message(append)).size();
+  retained_bytes_ += size;
+  for (Follower& follower : followers_) {
+    if (follower.route) send_record(follower, last_index_);
+  }
+  replicas_.await_durable(lifetime_.guard_callback(
+      [this, index = last_index_,
+       interval = replicas_.append_history(std::move(append))] {
+        followers_.front().stored_interval = interval;
+        record_durable_index(followers_.front(), index);
+      }));
+  return size;
+}
+
+bool QuorumLog::is_durable(std::uint64_t index) const {
+  return std::cmp_greater_equal(
+      std::ranges::count_if(followers_,
+                            [index](const Follower& follower) {
+                              return follower.durable_count > index;
+                            }),
+      options_.quorum_size);
+}
+
+pb::StoredInterval QuorumLog::find_replicated_interval() const {
+  pb::StoredInterval common = followers_.front().stored_interval;
+  for (const Follower& follower : followers_) {
+    if (follower.member.is_witness) continue;
+    const pb::StoredInterval& stored = follower.stored_interval;
+    common.set_begin_time(std::max(common.begin_time(), stored.begin_time()));
+    common.set_end_time(std::min(common.end_time(), stored.end_time()));
+  }
+  return common;
+}
+
+void QuorumLog::tick() {
+  const Time now = context_.get_running_time();
+  if (replicas_.get_commit_time() > logged_commit_time_ &&
+      now - append_time_ >= kMaxCommitRecordDelay) {
+    append_record({});
+  }
+  // Only the link may be silent.
+  for (Follower& follower : followers_) {
+    if (follower.route && is_lagging(follower) &&
+        now - std::max(follower.progress_time, follower.sync_time) >=
+            context_.get_call_timeout()) {
+      sync_member(follower);
+    }
+  }
+}
+
+void QuorumLog::list_stalled_members(Duration timeout,
+                                     std::vector<NodeIndex>& nodes) const {
+  for (const Follower& follower : followers_) {
+    if (is_lagging(follower) &&
+        context_.get_running_time() - follower.progress_time >= timeout) {
+      nodes.push_back(follower.member.node);
+    }
+  }
+}
+
+void QuorumLog::sync_member(Follower& follower) {
+  follower.route.reset();
+  pb::SyncRequest request = options_.start;
+  request.mutable_target()->set_incarnation(follower.member.incarnation);
+  request.set_is_witness(follower.member.is_witness);
+  request.set_released_index(get_released_index());
+  const NodeIndex node = follower.member.node;
+  const std::uint64_t sync_count = ++follower.sync_count;
+  send_hedged_call<pb::SyncReply>(
+      context_.messenger,
+      sync_count == 1 ? std::vector<PeerRoute>{node}
+                      : context_.list_routes(node, sync_count),
+      request, context_.get_call_timeout(),
+      lifetime_.guard_callback(
+          [this, &follower, sync_count](
+              const absl::StatusOr<RoutedReply<pb::SyncReply>>& result) {
+            if (!result.ok())
+              return handle_failure(follower, sync_count, result.status());
+            resume_member(follower, result->route,
+                          result->reply.record_index());
+          }));
+}
+
+void QuorumLog::resume_member(Follower& follower, PeerRoute route,
+                              std::uint64_t index) {
+  TWINWARP_CHECK(index <= last_index_);
+  if (index < get_released_index()) {
+    sync_member(follower);
+  } else {
+    follower.route = route;
+    follower.sync_time = context_.get_running_time();
+    for (std::uint64_t next = index + 1; next <= last_index_; ++next)
+      send_record(follower, next);
+  }
+  record_durable_index(follower, index);
+}
+
+void QuorumLog::send_record(Follower& follower, std::uint64_t index) {
+  context_.messenger.call_with_body<pb::AppendReply, pb::Append>(
+      *follower.route, Lane::kLive, records_[index - get_released_index() - 1],
+      context_.extend_timeout(kAppendTimeout),
+      lifetime_.guard_callback(
+          [this, &follower, index, sync_count = follower.sync_count](
+              const absl::StatusOr<pb::AppendReply>& reply) {
+            if (!reply.ok())
+              return handle_failure(follower, sync_count, reply.status());
+            follower.retries.reset_delay();
+            follower.stored_interval = reply->stored_interval();
+            record_durable_index(follower, index);
+          }));
+}
+
+void QuorumLog::handle_failure(Follower& follower, std::uint64_t sync_count,
+                               const absl::Status& error) {
+  if (absl::IsFailedPrecondition(error)) return options_.on_progress(error);
+  if (sync_count != follower.sync_count) return;
+  follower.route.reset();
+  ++follower.sync_count;
+  context_.tasks.schedule_timer(
+      *follower.retries.take_next_delay(0),
+      lifetime_.guard_callback([this, &follower] { sync_member(follower); }));
+}
+
+void QuorumLog::record_durable_index(Follower& follower, std::uint64_t index) {
+  if (index < follower.durable_count) return;
+  follower.durable_count = index + 1;
+  follower.progress_time = context_.get_running_time();
+  release_records();
+  options_.on_progress(absl::OkStatus());
+}
+
+void QuorumLog::release_records() {
+  while (!records_.empty()) {
+    const std::uint64_t index = get_released_index() + 1;
+    const auto lacks_record = [index](const Follower& follower) {
+      return follower.durable_count <= index;
+    };
+    if (std::ranges::any_of(followers_, lacks_record) &&
+        (retained_bytes_ <= options_.max_retained_bytes ||
+         !is_durable(index))) {
+      return;
+    }
+    retained_bytes_ -= records_.front().size();
+    records_.pop_front();
+    // This bounds the bytes in flight to a slow member.
+    for (Follower& follower : followers_) {
+      if (follower.route && lacks_record(follower)) sync_member(follower);
+    }
+  }
+}
+
+}  // namespace twinwarp
