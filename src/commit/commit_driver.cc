@@ -53,14 +53,13 @@ std::vector<std::uint64_t> list_batch_counts(const pb::Report& report) {
 
 CommitDriver::CommitDriver(const NodeContext& context, Proposer& proposer,
                            const ClusterClock& clock, SourceTable& sources,
-                           Time& reopen_end_time, Time& pacing_end_time)
+                           Time& reopen_end_time, LatenessPacer& pacer)
     : context_(context),
       proposer_(proposer),
       clock_(clock),
       sources_(sources),
       reopen_end_time_(reopen_end_time),
-      pacing_end_time_(pacing_end_time),
-      pacing_offset_(proposer.get_commit_time() - context.get_running_time()),
+      pacer_(pacer),
       commit_time_(proposer.get_commit_time()),
       final_time_(commit_time_),
       close_time_(commit_time_),
@@ -96,8 +95,7 @@ bool CommitDriver::advance_bulk_steps() {
 void CommitDriver::advance_round() {
   const Time now = context_.get_running_time();
   reopen_end_time_ = std::min(reopen_end_time_, get_max_reopen_end_time());
-  pacing_end_time_ =
-      std::min(pacing_end_time_, now + context_.get_settings().lateness());
+  pacer_.advance_time(now, context_.get_settings().lateness());
   send_clock_update();
   if (advance_bulk_steps()) return;
   const Duration max_backlog =
@@ -357,7 +355,7 @@ Time CommitDriver::get_clock_limit() const {
   const Duration lateness = context_.get_settings().lateness();
   return std::min(lateness > 0 ? clock_.get_earliest_time() - lateness
                                : clock_.get_bounded_time(),
-                  now < pacing_end_time_ ? now + pacing_offset_ : kMaxTime);
+                  pacer_.get_limit(now));
 }
 
 Time CommitDriver::get_target_time() const {

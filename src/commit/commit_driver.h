@@ -13,6 +13,7 @@
 #include "cluster/node_context.h"
 #include "commit/bulk_steps.h"
 #include "commit/grant_table.h"
+#include "commit/lateness_pacer.h"
 #include "consensus/proposer.h"
 #include "flow/flow_controller.h"
 #include "sources/loss_announcer.h"
@@ -27,12 +28,10 @@ class CommitDriver {
  public:
   // `proposer` must be destroyed together with the driver. No time is closed
   // before the running time `reopen_end_time`, which the driver may raise.
-  // Until `pacing_end_time` the commit point advances but does not catch up, so
-  // that the interruption does not count against `lateness`. The driver lowers
-  // both times when `lateness` is lowered.
+  // It lowers that time when `lateness` is lowered.
   CommitDriver(const NodeContext& context, Proposer& proposer,
                const ClusterClock& clock, SourceTable& sources,
-               Time& reopen_end_time, Time& pacing_end_time);
+               Time& reopen_end_time, LatenessPacer& pacer);
 
   // Starts a wave if one is due. Cheap; called after anything that may matter.
   void advance_round();
@@ -103,9 +102,7 @@ class CommitDriver {
   // Before this running time, writers that waited for disk space can still
   // write.
   Time& reopen_end_time_;
-  Time& pacing_end_time_;
-  // The first commit time minus the running time of the activation.
-  const Duration pacing_offset_;
+  LatenessPacer& pacer_;
 
   // The waves that some primary has not answered.
   std::deque<Wave> waves_;

@@ -497,12 +497,14 @@ void Coordinator::activate_epoch() {
                  format_time(proposer_.get_commit_time()),
                  machine_.describe_phase_durations());
     state_.blocking_cause = {};
-    state_.pacing_end_time =
-        std::max(state_.pacing_end_time,
-                 context_.get_running_time() + get_pacing_duration());
+    state_.pacer.record_interruption(
+        proposer_.get_commit_time(),
+        clock_.get_time() - context_.get_settings().lateness() -
+            proposer_.get_commit_time(),
+        get_pacing_duration(), context_.get_running_time());
     holds_.start_epoch();
     driver_.emplace(context_, proposer_, clock_, state_.sources,
-                    state_.reopen_end_time, state_.pacing_end_time);
+                    state_.reopen_end_time, state_.pacer);
     switcher_.emplace(context_, proposer_, clock_, *driver_,
                       state_.change_time);
     driver_->advance_round();

@@ -8,6 +8,7 @@
 #include "clock/cluster_clock.h"
 #include "cluster/cluster_view.h"
 #include "cluster/node_context.h"
+#include "commit/lateness_pacer.h"
 #include "control/catch_up_meter.h"
 #include "control/coordinator_machine.h"
 #include "membership/membership.h"
@@ -46,7 +47,7 @@ struct CoordinatorState {
   std::uint64_t complete_epoch = 0;
   // See CommitDriver.
   Time reopen_end_time = kInfinitePast;
-  Time pacing_end_time = kInfinitePast;
+  LatenessPacer pacer;
   // The running time of the last change of the settings or the plant.
   Time change_time = kInfinitePast;
   // The running time of the last activation that may have followed an eviction.

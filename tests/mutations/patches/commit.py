@@ -66,8 +66,8 @@ MUTATIONS = [
     Mutation(
         "catch_up_before_delayed_writers",
         "commit/commit_driver.cc",
-        "now < pacing_end_time_",
-        "!MUTANT && ORIGINAL",
+        "pacer_.get_limit(now)",
+        "(MUTANT ? kMaxTime : ORIGINAL)",
     ),
     Mutation(
         "confirm_wave_without_quorum",
