@@ -9,6 +9,7 @@ describes the code of its time. The [docs](../docs) describe the present.
 
 - [Commit by grants, without waiting for every node](commit-grants.md)
 - [Two trees whose relays never wait](two-trees.md)
+- [Firm grants](firm-grants.md)
 - [Commit in one wave, on history that is written ahead](write-ahead-commit.md)
 - [Where the commit lag went at af517d9](commit-trace.md)
 - [The tail of the large plant's lag](large-plant-lag.md)

@@ -1,5 +1,5 @@
 /*
- * NOT BUILT YET: verdicts and commit across terms and coordinators, rules 4, 6,
+ * PARTLY BUILT: verdicts and commit across terms and coordinators, rules 4, 6,
  * 10, 11 and 14 of journal/tail-tolerance-rules.md.
  *
  * One group gets one reading of a holding source, which may send it to any

@@ -221,14 +221,6 @@ void CommitDriver::control_flow(const pb::FlowReport& report) {
   sources_.set_overloaded(flow_.get_directive().has_value());
 }
 
-void CommitDriver::record_update(const pb::NodeUpdate& update) {
-  if (update.has_grant()) grants_.record_grant(update.grant());
-  for (const pb::AdmittedWatermark& watermark : update.watermarks()) {
-    sources_.record_admitted_watermark(watermark.source(), watermark.time(),
-                                       watermark.source_version());
-  }
-}
-
 pb::RevocationReply CommitDriver::revoke_grant(const pb::Grant& grant) {
   grants_.record_grant(grant);
   pb::RevocationReply reply;
@@ -384,9 +376,11 @@ void CommitDriver::start_wave(std::optional<Time> bulk_split_time) {
   wave.set_has_lost_messages(in_flight_since_ &&
                              wave_start_time_ - *in_flight_since_ >
                                  2 * context_.get_heartbeat_interval());
-  if (const auto limit = sources_.get_limit();
-      limit && limit->watermark <= final_time_) {
-    wave.set_limiting_source(limit->source);
+  if (const auto limit = sources_.get_limit()) {
+    if (limit->watermark <= final_time_)
+      wave.set_limiting_source(limit->source);
+    wave.set_requests_grants(limit->watermark <= close_time_ &&
+                             close_time_ - final_time_ <= kSlowBacklog);
   }
   if (const auto& flow = flow_.get_directive()) *wave.mutable_flow() = *flow;
   if (wave_number_ == 1) {

@@ -39,8 +39,7 @@ class CommitDriver {
   void handle_report(const pb::Report& report);
   // For ReportCollector::get_broadcast_wave.
   void record_broadcast(std::uint64_t wave_number);
-  // Records the grant and the watermarks of `update`.
-  void record_update(const pb::NodeUpdate& update);
+  void record_grant(const pb::Grant& grant) { grants_.record_grant(grant); }
   pb::RevocationReply revoke_grant(const pb::Grant& grant);
 
   // A quorum has accepted this time.

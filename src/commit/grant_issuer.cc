@@ -8,11 +8,9 @@
 namespace twinwarp {
 namespace {
 
-// Each primary that grants needs a connection to the coordinator.
-constexpr int kMaxGrantingMemberCount = 128;
-// Revocations. With more, waves cost the coordinator less.
-constexpr int kMaxDirectCallsPerSecond = 400;
-constexpr Duration kMaxDirectCallBacklog = 3 * kSecond;
+// With more, waves cost the coordinator less.
+constexpr int kMaxRevocationsPerSecond = 400;
+constexpr Duration kMaxRevocationBacklog = 3 * kSecond;
 constexpr Duration kGrantSuspension = 30 * kSecond;
 // How far a source's clock may be ahead; less than history is written ahead.
 constexpr Duration kMaxGrantLead = 150 * kMillisecond;
@@ -33,36 +31,47 @@ GrantIssuer::GrantIssuer(
   grant_.set_expected_time(kMinTime);
 }
 
+GrantIssuer::SourceWatermarks GrantIssuer::get_watermarks(
+    const std::string& source) const {
+  const auto entry = sources_.find(source);
+  return entry == sources_.end() ? SourceWatermarks() : entry->second;
+}
+
 void GrantIssuer::record_watermark(const std::string& source, Time watermark) {
-  if (watermark < closed_time_ || context_.get_running_time() < resume_time_ ||
-      configuration_.members_size() > kMaxGrantingMemberCount) {
-    return;
-  }
-  Time& newest = watermarks_.try_emplace(source, watermark).first->second;
-  newest = std::max(newest, watermark);
+  if (watermark < closed_time_ || is_suspended()) return;
+  Time& received = sources_[source].received;
+  received = std::max(received, watermark);
   // A writer without a hold that is in time never waits for a revocation.
   const Duration lateness = context_.get_settings().lateness();
   Time time = clock_.get_time() + (lateness > 0 ? -lateness : kMaxGrantLead);
-  for (const auto& [name, entry] : watermarks_) time = std::min(time, entry);
+  for (const auto& [name, entry] : sources_)
+    time = std::min(time, entry.received - kGrantMargin);
   if (time == grant_.expected_time()) return;
   grant_.set_expected_time(time);
-  send_grant();
+  send_grant(/*is_urgent=*/false);
+}
+
+void GrantIssuer::publish_watermark(const std::string& source, Time watermark,
+                                    std::uint64_t source_version) {
+  if (const auto entry = sources_.find(source); entry != sources_.end())
+    entry->second.published = std::max(entry->second.published, watermark);
+  tree_.add_watermark(source, watermark, source_version);
 }
 
 void GrantIssuer::raise_grant(Time time, std::uint64_t batch_count) {
-  time = std::min(time, grant_.expected_time());
+  time = std::min(time, get_target_time());
   if (revocation_ || time <= granted_time_) return;
   granted_time_ = time;
   grant_.set_time(time);
   grant_.set_batch_count(batch_count);
-  send_grant();
+  send_grant(/*is_urgent=*/true);
 }
 
 void GrantIssuer::revoke_grant(Time time) {
   if (revocation_ || time > granted_time_) return;
   grant_.set_time(time - 1);
   grant_.set_sequence(grant_.sequence() + 1);
-  count_direct_call();
+  count_revocation();
   pb::RevocationRequest request;
   request.set_epoch(configuration_.epoch());
   *request.mutable_grant() = grant_;
@@ -81,12 +90,12 @@ void GrantIssuer::revoke_grant(Time time) {
           }));
 }
 
-void GrantIssuer::count_direct_call() {
+void GrantIssuer::count_revocation() {
   const Time now = context_.get_running_time();
   backlog_end_time_ =
       std::max(backlog_end_time_, now) +
-      kSecond * configuration_.members_size() / kMaxDirectCallsPerSecond;
-  if (backlog_end_time_ - now > kMaxDirectCallBacklog) {
+      kSecond * configuration_.members_size() / kMaxRevocationsPerSecond;
+  if (backlog_end_time_ - now > kMaxRevocationBacklog) {
     resume_time_ = now + kGrantSuspension;
   }
 }
@@ -99,9 +108,11 @@ bool GrantIssuer::is_revocation_overdue() const {
 void GrantIssuer::handle_wave(const pb::Directive::Wave& wave) {
   grant_.set_wave(wave.number());
   closed_time_ = wave.close_time();
+  requested_time_ =
+      wave.requests_grants() && !is_suspended() ? closed_time_ : kMinTime;
   // Such a source has lost its hold, or now writes to other nodes.
-  std::erase_if(watermarks_, [this](const auto& entry) {
-    return entry.second < closed_time_;
+  std::erase_if(sources_, [this](const auto& entry) {
+    return entry.second.received < closed_time_;
   });
   if (!wave.voids_grants()) return;
   revocation_.reset();
@@ -110,9 +121,9 @@ void GrantIssuer::handle_wave(const pb::Directive::Wave& wave) {
   grant_.set_expected_time(kMinTime);
 }
 
-void GrantIssuer::send_grant() {
+void GrantIssuer::send_grant(bool is_urgent) {
   grant_.set_sequence(grant_.sequence() + 1);
-  tree_.set_grant(grant_);
+  tree_.set_grant(grant_, is_urgent);
 }
 
 }  // namespace twinwarp

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <functional>
 #include <map>
@@ -13,6 +14,10 @@
 #include "commit/tree_relay.h"
 
 namespace twinwarp {
+
+// A grant stays this far before a watermark, so the readings that break it only
+// slightly are admitted without a revocation. See journal/firm-grants.md.
+inline constexpr Duration kGrantMargin = 5 * kMillisecond;
 
 // Issues a primary's grants for one epoch. A grant lets the coordinator commit
 // through its time without a wave, so nothing at or before that time may change
@@ -28,12 +33,28 @@ class GrantIssuer {
   // The latest time of any grant that the coordinator may hold.
   Time get_granted_time() const { return granted_time_; }
   // Grants stop at this time, after which readings are likely.
-  Time get_expected_time() const { return grant_.expected_time(); }
-  // Whether a source that writes to this node has a current watermark.
-  bool is_granting() const { return !watermarks_.empty(); }
+  Time get_target_time() const {
+    return std::max<Time>(grant_.expected_time(), requested_time_);
+  }
+  // Whether a source that writes to this node has a current watermark, or the
+  // last wave has requested a grant.
+  bool is_granting() const {
+    return !sources_.empty() || requested_time_ != kMinTime;
+  }
 
-  // `source` has written to this node. Safety does not depend on `watermark`.
+  // Each is kMinTime if it is unknown.
+  struct SourceWatermarks {
+    // The highest in a request. Safety does not depend on it.
+    Time received = kMinTime;
+    // The highest that this node has sent to the coordinator.
+    Time published = kMinTime;
+  };
+  SourceWatermarks get_watermarks(const std::string& source) const;
+  // `source` has written to this node.
   void record_watermark(const std::string& source, Time watermark);
+  // See pb::DurableWatermark.
+  void publish_watermark(const std::string& source, Time watermark,
+                         std::uint64_t source_version);
 
   // Requires: through `time`, this node has executed every event, every batch
   // that it sent is acknowledged, and its history is in the `batch_count`
@@ -56,8 +77,11 @@ class GrantIssuer {
     Lifetime lifetime;
   };
 
-  void count_direct_call();
-  void send_grant();
+  void count_revocation();
+  bool is_suspended() const {
+    return context_.get_running_time() < resume_time_;
+  }
+  void send_grant(bool is_urgent);
 
   const NodeContext& context_;
   const pb::Configuration& configuration_;
@@ -68,9 +92,11 @@ class GrantIssuer {
   pb::Grant grant_;
   Time granted_time_ = kMinTime;
   Time closed_time_ = kMinTime;
-  std::map<std::string, Time> watermarks_;
+  // closed_time_, if the last wave has requested a grant.
+  Time requested_time_ = kMinTime;
+  std::map<std::string, SourceWatermarks> sources_;
   std::optional<Revocation> revocation_;
-  // The running time by which this node's share of direct calls covers those
+  // The running time by which this node's share of revocations covers those
   // that it has made.
   Time backlog_end_time_ = kInfinitePast;
   // The running time before which it issues no further grant.

@@ -18,8 +18,9 @@ constexpr Duration kSourceReportInterval = 60 * kMillisecond;
 void TreeRelay::start_epoch(const pb::Configuration& configuration) {
   epoch_ = configuration.epoch();
   position_ = find_tree_position(configuration, context_.get_index());
-  own_update_.Clear();
-  is_own_update_urgent_ = false;
+  own_update_.clear_reports();
+  own_update_.clear_grant();
+  own_update_.clear_awaited_times();
   sent_count_ = 0;
   commit_point_.set_time(kMinTime);
   commit_waiters_.clear();
@@ -47,14 +48,14 @@ void TreeRelay::add_report(pb::Report report) {
   is_own_update_urgent_ = true;
 }
 
-void TreeRelay::set_grant(const pb::Grant& grant) {
+void TreeRelay::set_grant(const pb::Grant& grant, bool is_urgent) {
   *own_update_.mutable_grant() = grant;
-  is_own_update_urgent_ = true;
+  is_own_update_urgent_ |= is_urgent;
 }
 
 void TreeRelay::add_watermark(const std::string& source, Time time,
                               std::uint64_t source_version) {
-  pb::AdmittedWatermark& watermark = *own_update_.add_watermarks();
+  pb::DurableWatermark& watermark = *own_update_.add_watermarks();
   watermark.set_source(source);
   watermark.set_time(time);
   watermark.set_source_version(source_version);
@@ -94,7 +95,7 @@ bool TreeRelay::accept_update(const pb::NodeUpdate& update) {
   const std::uint64_t next_sequence =
       last.first == update.epoch() ? last.second + 1 : 0;
   // After a gap in one tree, the other delivers the missing update and its
-  // successors. Of an earlier epoch only the source reports count.
+  // successors. Of an earlier epoch only the sources' entries count.
   if (key <= last ||
       (update.epoch() == epoch_ && update.sequence() != next_sequence)) {
     return false;

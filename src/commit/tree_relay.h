@@ -21,7 +21,7 @@ class TreeRelay {
  public:
   explicit TreeRelay(const NodeContext& context) : context_(context) {}
 
-  // Discards this node's unsent update.
+  // Discards this node's unsent update, except for its watermarks.
   void start_epoch(const pb::Configuration& configuration);
   const TreePosition& get_position() const { return position_; }
 
@@ -36,9 +36,9 @@ class TreeRelay {
 
   // These add to this node's next update.
   void add_report(pb::Report report);
-  void set_grant(const pb::Grant& grant);
-  // Requires: the readings of `source` through `time` are durable, or were
-  // decided by their primaries in this epoch.
+  // Unless `is_urgent`, it causes no update of its own.
+  void set_grant(const pb::Grant& grant, bool is_urgent);
+  // See pb::DurableWatermark.
   void add_watermark(const std::string& source, Time time,
                      std::uint64_t source_version = 0);
   // Asks for a pb::CommitPoint once `time` is committed.

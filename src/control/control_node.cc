@@ -122,6 +122,10 @@ void ControlNode::handle_updates(pb::UpdateBatch& batch) {
         report.wait_duration = 0;
       state_.sources.record_report(entry.source(), report, now);
     }
+    for (const pb::DurableWatermark& watermark : update.watermarks()) {
+      state_.sources.record_durable_watermark(
+          watermark.source(), watermark.time(), watermark.source_version());
+    }
   }
   if (coordinator_) coordinator_->handle_updates(batch);
 }

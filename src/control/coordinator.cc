@@ -324,7 +324,7 @@ void Coordinator::handle_updates(pb::UpdateBatch& batch) {
 }
 
 void Coordinator::handle_update(pb::NodeUpdate& update) {
-  if (driver_) driver_->record_update(update);
+  if (driver_ && update.has_grant()) driver_->record_grant(update.grant());
   for (pb::Report& report : *update.mutable_reports()) {
     // The activation has not waited for this node, which is no primary.
     if (report.wave() == 0 && !report.problems().empty() &&

@@ -12,8 +12,16 @@
 #include "ingest/device_deaths.h"
 #include "placement/placement.h"
 #include "replication/disk_health.h"
+#include "sources/source_table.h"
 
 namespace twinwarp {
+namespace {
+
+// A granted reading that breaks its source's watermark revokes nothing if it is
+// at most this far after the commit point, until it has waited this long.
+constexpr Duration kFirmGrantDuration = 100 * kMillisecond;
+
+}  // namespace
 
 PrimaryAdmission::PrimaryAdmission(
     const NodeContext& context, const ClusterView& view,
@@ -57,9 +65,10 @@ void PrimaryAdmission::admit_readings(const pb::AdmitRequest& message,
                                      message.resends_quality_changes(),
                                      message.is_ordered_by_arrival()},
                   .source = message.source(),
-                  .is_whole_batch = message.is_whole_batch(),
                   .source_version = message.source_version()};
   if (message.has_watermark()) request.watermark = message.watermark();
+  if (message.is_whole_batch())
+    request.unpublished_watermark = request.watermark;
   request.revision = message.revision();
   if (message.has_identity()) {
     const pb::RequestIdentity& identity = message.identity();
@@ -124,6 +133,7 @@ void PrimaryAdmission::decide_request(Request pending) {
   Request& request = requests_[id] = std::move(pending);
   const std::size_t reading_count = request.readings.size();
   request.admissions.assign(reading_count, Admission::kExpired);
+  request.earlier_watermarks = grants_.get_watermarks(request.source);
   if (request.watermark && !view_.flow) {
     grants_.record_watermark(request.source, *request.watermark);
   }
@@ -205,10 +215,8 @@ void PrimaryAdmission::decide_readings(
     }
   }
   std::ranges::sort(request.deferred_positions);
-  Time deferred_time = kMaxTime;
   for (const std::size_t position : request.deferred_positions) {
     request.admissions[position] = Admission::kExpired;
-    deferred_time = std::min(deferred_time, request.readings[position].time);
   }
   for (const Reading& reading : admitted) {
     if (context_.model.model->is_outage_logged(reading.sensor)) {
@@ -218,16 +226,8 @@ void PrimaryAdmission::decide_readings(
   gate_sources_.flush_changes();
   store_readings(admitted);
   update_full_times(admitted);
-  grants_.revoke_grant(deferred_time);
-  if (request.latest_refused_time > commit_time_)
-    tree_.await_commit(request.latest_refused_time);
-  // Reports and grants wait for the readings before their time, so those need
-  // not be durable.
-  if (request.watermark && request.is_whole_batch &&
-      !request.has_waiting_readings()) {
-    tree_.add_watermark(request.source, *request.watermark,
-                        request.source_version);
-  }
+  request_verdicts(request);
+  publish_watermark(request);
 
   request.awaited_count += lookups.size();
   if (is_decided(request) && get_frozen_time() < time_limit_)
@@ -294,6 +294,52 @@ void PrimaryAdmission::add_admitted_reading(Request& request,
     request.resends.push_back(
         {static_cast<std::uint32_t>(position), resend.time, resend.sequence});
   }
+}
+
+void PrimaryAdmission::request_verdicts(Request& request) {
+  const Time firm_time =
+      context_.get_running_time() < request.start_time + kFirmGrantDuration
+          ? std::min(request.earlier_watermarks.received,
+                     commit_time_ + kFirmGrantDuration)
+          : kMinTime;
+  Time revoked_time = kMaxTime;
+  Time awaited_time = request.latest_refused_time;
+  for (const std::size_t position : request.deferred_positions) {
+    if (const Time time = request.readings[position].time; time <= firm_time) {
+      awaited_time = std::max(awaited_time, time);
+    } else {
+      revoked_time = std::min(revoked_time, time);
+    }
+  }
+  grants_.revoke_grant(revoked_time);
+  if (awaited_time > std::max(commit_time_, request.awaited_time)) {
+    request.awaited_time = awaited_time;
+    tree_.await_commit(awaited_time);
+  }
+}
+
+void PrimaryAdmission::publish_watermark(Request& request) {
+  const auto is_protected = [&request](std::size_t position) {
+    return request.readings[position].time >
+           request.earlier_watermarks.published;
+  };
+  if (!request.unpublished_watermark || !request.early_positions.empty() ||
+      std::ranges::any_of(request.deferred_positions, is_protected)) {
+    return;
+  }
+  const Time watermark =
+      std::exchange(request.unpublished_watermark, std::nullopt).value();
+  // The coordinator must first see whether such a source has a wrong clock.
+  if (is_too_far_ahead(watermark, clock_.get_time(), context_.get_settings()))
+    return;
+  writer_.await_durable_before(
+      watermark + 1,
+      lifetime_.guard_callback(
+          [this, source = request.source, watermark,
+           version = request.source_version](const absl::Status& status) {
+            if (status.ok())
+              grants_.publish_watermark(source, watermark, version);
+          }));
 }
 
 void PrimaryAdmission::decide_deferred_readings() {
@@ -454,6 +500,7 @@ void PrimaryAdmission::record_commit(Time time) {
   if (time <= commit_time_) return;
   commit_time_ = time;
   close_time(time);
+  decide_deferred_readings();
   for (auto entry = requests_.begin(); entry != requests_.end();) {
     const RequestId id = entry->first;
     finish_if_decided(id);
@@ -472,6 +519,7 @@ void PrimaryAdmission::tick() {
   const Time now = context_.get_running_time();
   queue_.refuse_requests(now - kMaxQueueDuration, now);
   fail_requests(now - kRequestTimeout);
+  decide_deferred_readings();
   decide_early_readings();
   schedule_admission();
 }

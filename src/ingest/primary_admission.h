@@ -86,10 +86,15 @@ class PrimaryAdmission {
     std::vector<Reading> readings;
     ResendOptions resend_options;
     std::string source;
+    // Of a batch that has only these readings, until it is published.
+    std::optional<Time> unpublished_watermark;
     std::optional<Time> watermark;
-    bool is_whole_batch = false;
+    // Those that its source had sent before it.
+    GrantIssuer::SourceWatermarks earlier_watermarks;
+    // The latest time for which it has called TreeRelay::await_commit.
+    Time awaited_time = kMinTime;
     std::uint64_t source_version = 0;
-    // The readings that wait for the revocation of a grant.
+    // The granted readings. They wait for a revocation, or for their commit.
     std::vector<std::size_t> deferred_positions;
     // Later readings exceed max_ahead. It never rises, so that a request with
     // dense timestamps is decided.
@@ -142,6 +147,11 @@ class PrimaryAdmission {
     return request.origin &&
            write_order_.is_superseded(sensor, *request.origin);
   }
+  // Revokes the grant, or asks for a notice of commit, as the deferred and the
+  // late readings of `request` need.
+  void request_verdicts(Request& request);
+  // Does nothing while the watermark protects an undecided reading.
+  void publish_watermark(Request& request);
   void decide_deferred_readings();
   void decide_early_readings();
   // The latest time at which no reading can be stored now.

@@ -130,16 +130,25 @@ void ReadingRouter::start_submission(
 }
 
 void ReadingRouter::start_epoch() {
-  resend_parts([this](NodeIndex primary) {
-    return !is_participant(view_.configuration, primary);
+  resend_parts([this](const Part& part) {
+    return std::ranges::any_of(part.positions, [&](std::uint32_t position) {
+      return find_primary(*part.submission, position) != part.primary;
+    });
   });
 }
 
+NodeIndex ReadingRouter::find_primary(const Submission& submission,
+                                      std::uint32_t position) const {
+  return get_primary(
+      view_.configuration,
+      context_.model.get_sensor_lp(submission.batch.readings[position].sensor));
+}
+
 void ReadingRouter::resend_parts(
-    absl::FunctionRef<bool(NodeIndex primary)> should_resend) {
+    absl::FunctionRef<bool(const Part&)> should_resend) {
   std::vector<Part> orphans;
   std::erase_if(sent_parts_, [&](const auto& entry) {
-    if (!should_resend(entry.second.primary)) return false;
+    if (!should_resend(entry.second)) return false;
     orphans.push_back(entry.second);
     return true;
   });
@@ -163,7 +172,8 @@ void ReadingRouter::check_silent_primaries() {
       if (outcome == RouteFinder::Outcome::kUnreachable) {
         view_.unreachable_primaries.insert(primary);
       } else {
-        resend_parts([primary](NodeIndex node) { return node == primary; });
+        resend_parts(
+            [primary](const Part& part) { return part.primary == primary; });
       }
     });
   }
@@ -197,9 +207,7 @@ void ReadingRouter::route_part(Part part) {
   }
   std::map<NodeIndex, std::vector<std::uint32_t>> positions;
   for (const std::uint32_t position : part.positions) {
-    const LpIndex lp = context_.model.get_sensor_lp(
-        part.submission->batch.readings[position].sensor);
-    positions[get_primary(view_.configuration, lp)].push_back(position);
+    positions[find_primary(*part.submission, position)].push_back(position);
   }
   for (auto& [primary, subset] : positions) {
     send_part(

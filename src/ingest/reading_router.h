@@ -44,7 +44,7 @@ class ReadingRouter {
   }
   void report_refusal(const std::string& source);
 
-  // Resends what waits for a primary that the new epoch no longer has.
+  // Resends what waits for a former primary of its readings.
   void start_epoch();
   void tick();
 
@@ -78,7 +78,9 @@ class ReadingRouter {
   };
 
   void start_submission(const std::shared_ptr<Submission>& submission);
-  void resend_parts(absl::FunctionRef<bool(NodeIndex primary)> should_resend);
+  void resend_parts(absl::FunctionRef<bool(const Part&)> should_resend);
+  NodeIndex find_primary(const Submission& submission,
+                         std::uint32_t position) const;
   void check_silent_primaries();
   void record_request(NodeIndex primary);
   void route_part(Part part);

@@ -165,7 +165,8 @@ void InvariantChecker::check_admission(const Invocation& invocation,
               "it was already acknowledged");
       break;
     case Admission::kTooLate:
-      require(reading.time <= held_since, "its source holds the commit point");
+      require(reading.time <= held_since || reading.sequence == 0,
+              "its source holds the commit point");
       break;
     case Admission::kTooFarAhead:
       require(

@@ -63,6 +63,13 @@ void HoldingSource::produce_readings() {
     // With max_disorder, an identity may be drawn again after its answer.
     if (produced_.insert(reading).second) unacknowledged_.insert(reading);
   }
+  // It breaks the watermark, so it has the sequence of a plain writer.
+  if (produces_readings_ && get_random().draw_one_in(8)) {
+    const Duration age = get_random().draw_log_uniform(1, 200 * kMillisecond);
+    const Reading reading =
+        draw_reading(draw_rounded_time(watermark_ - age), 0);
+    if (produced_.insert(reading).second) unacknowledged_.insert(reading);
+  }
   watermark_ = std::max(watermark_, newest_time - max_disorder_.value_or(0));
 }
 

@@ -78,9 +78,9 @@ void HoldManager::start_epoch() {
       proposer_.get_commit_time(), context_.get_running_time());
   if (!proposer_.get_value().has_lowest_watermark()) return;
   for (const std::string& source : state.sources()) {
-    sources_.record_admitted_watermark(source,
-                                       proposer_.get_value().lowest_watermark(),
-                                       state.source_version());
+    sources_.record_durable_watermark(source,
+                                      proposer_.get_value().lowest_watermark(),
+                                      state.source_version());
   }
 }
 

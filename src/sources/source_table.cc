@@ -50,8 +50,7 @@ void SourceTable::reset_sources(const std::vector<std::string>& holders,
     add_holder(name, commit_time, running_time);
   }
   for (auto& entry : holders_) {
-    // The last epoch may have lost the readings of an admitted watermark.
-    set_limit(entry, std::max(entry.second.watermark, commit_time));
+    set_limit(entry, std::max(entry.second.limit, commit_time));
     if (entry.second.watermark >= commit_time) continue;
     Holder& holder = entry.second;
     holder.lease.record_advance(commit_time - holder.watermark);
@@ -196,9 +195,9 @@ bool SourceTable::precedes_close(const pb::HoldRequest::Entry& request,
          std::ranges::count(closed.recent_watermarks, request.watermark()) > 0;
 }
 
-void SourceTable::record_admitted_watermark(const std::string& source,
-                                            Time watermark,
-                                            std::uint64_t source_version) {
+void SourceTable::record_durable_watermark(const std::string& source,
+                                           Time watermark,
+                                           std::uint64_t source_version) {
   if (const auto holder = holders_.find(source);
       holder != holders_.end() && source_version >= holder->second.version &&
       watermark > holder->second.limit) {

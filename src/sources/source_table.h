@@ -69,7 +69,7 @@ class SourceTable {
   // The recent watermarks of a holder that could still start a hold.
   std::vector<Time> list_current_watermarks(const std::string& source,
                                             Time now) const;
-  // Of the holders' durable watermarks; kMaxTime without a holder.
+  // Of the holders' reported watermarks; kMaxTime without a holder.
   Time find_lowest_watermark() const;
   // These three apply to every HoldLease.
   void record_interruption(Time running_time);
@@ -98,9 +98,9 @@ class SourceTable {
     return std::exchange(released_sources_, {});
   }
 
-  // Raises the limit of a holder until the next reset_sources.
-  void record_admitted_watermark(const std::string& source, Time watermark,
-                                 std::uint64_t source_version);
+  // Raises the limit of a holder; see pb::DurableWatermark.
+  void record_durable_watermark(const std::string& source, Time watermark,
+                                std::uint64_t source_version);
   void record_report(const std::string& source, const SourceReport& report,
                      Time running_time);
 
@@ -139,7 +139,7 @@ class SourceTable {
     // The source_version at the start of the hold.
     std::uint64_t version = 0;
     Time watermark = kMinTime;
-    // The maximum of `watermark` and the admitted watermarks.
+    // The maximum of `watermark` and the durable watermarks.
     Time limit = kMinTime;
     // The last ones that it sent, which identify repeats of their requests.
     std::vector<Time> recent_watermarks;

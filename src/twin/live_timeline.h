@@ -171,7 +171,7 @@ class LiveTimeline {
   // The end of the last slice of a bulk step, if work remained after it.
   std::optional<Time> busy_slice_time_;
   TimeWarpEngine engine_;
-  LpProjector projector_{*model_->model};
+  LpProjector projector_{*model_->model, context_.clock};
   // Whether the last slice ended with work left.
   bool is_executing_ = false;
 };

@@ -10,6 +10,8 @@ namespace twinwarp {
 namespace {
 
 constexpr std::size_t kMaxProjectedEventCount = 10000;
+// Slow handlers must not make the node look silent.
+constexpr Duration kMaxProjectionDuration = 10 * kMillisecond;
 // A kept snapshot is this much older than its read, so that the readings of
 // current sources do not invalidate it.
 constexpr Duration kSnapshotLag = 2 * kSecond;
@@ -24,9 +26,11 @@ std::size_t find_object_position(const Snapshot& snapshot, ObjectIndex object) {
 }
 
 // Executes whole instants through `end_time`, or until kMaxProjectedEventCount
-// is reached. Drops the events for the objects that `snapshot` lacks.
-void advance_snapshot(const Model& model, const ReadingSet& readings,
-                      Time end_time, Snapshot& snapshot) {
+// or kMaxProjectionDuration is reached. Drops the events for the objects that
+// `snapshot` lacks.
+void advance_snapshot(const Model& model, const Clock& clock,
+                      const ReadingSet& readings, Time end_time,
+                      Snapshot& snapshot) {
   if (snapshot.time >= end_time) return;
   struct Object {
     StateBuffer state;
@@ -55,11 +59,14 @@ void advance_snapshot(const Model& model, const ReadingSet& readings,
   push_next_reading();
 
   EventContext context(model.get_object_count());
+  const Time deadline = clock.get_monotonic_time() + kMaxProjectionDuration;
   std::size_t event_count = 0;
   for (const QueueEntry* first = queue.find_first();
        first != nullptr && first->time <= end_time;
        first = queue.find_first()) {
-    if (++event_count == kMaxProjectedEventCount) end_time = first->time;
+    if (++event_count == kMaxProjectedEventCount ||
+        clock.get_monotonic_time() >= deadline)
+      end_time = first->time;
     Object& object = objects[first->object];
     const Event event = queue.pop_first(first);
     invoke_handler(model, event, object.state,
@@ -91,10 +98,10 @@ std::optional<std::string> LpProjector::project_state(LpIndex lp,
   const auto [entry, is_new] = snapshots_.try_emplace(lp);
   Snapshot& kept = entry->second;
   if (is_new || kept.time > time) kept = restore_snapshot(tail, commit_time);
-  advance_snapshot(model_, tail.readings, time - kSnapshotLag, kept);
+  advance_snapshot(model_, clock_, tail.readings, time - kSnapshotLag, kept);
   if (kept.time < time - kSnapshotLag) return std::nullopt;
   Snapshot current = kept;
-  advance_snapshot(model_, tail.readings, time, current);
+  advance_snapshot(model_, clock_, tail.readings, time, current);
   if (current.time == time)
     return current.objects.at(find_object_position(current, object)).bytes;
   kept = std::move(current);

@@ -4,6 +4,7 @@
 #include <optional>
 #include <string>
 
+#include "base/clock.h"
 #include "history/segment.h"
 #include "kernel/model.h"
 
@@ -15,8 +16,9 @@ namespace twinwarp {
 // journal/live-timeline.md.
 class LpProjector {
  public:
-  // `model` must outlive this object.
-  explicit LpProjector(const Model& model) : model_(model) {}
+  // `model` and `clock` must outlive this object.
+  LpProjector(const Model& model, const Clock& clock)
+      : model_(model), clock_(clock) {}
 
   // Returns the state at `time` of `object`, whose LP is `lp` and has `tail`.
   // A call takes a few milliseconds. If that is not enough it returns nothing,
@@ -33,6 +35,7 @@ class LpProjector {
 
  private:
   const Model& model_;
+  const Clock& clock_;
   // Where the last simulation of each LP can be continued.
   std::map<LpIndex, Snapshot> snapshots_;
 };

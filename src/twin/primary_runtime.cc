@@ -134,16 +134,16 @@ void PrimaryRuntime::update_grant(bool is_engine_idle) {
   GrantIssuer& grants = active_->grants;
   if (!grants.is_granting()) return;
   links_.acknowledge_batches(grants);
-  if (grants.get_granted_time() >= grants.get_expected_time()) return;
+  if (grants.get_granted_time() >= grants.get_target_time()) return;
   // In a rollback cascade, each slice would rewrite the same history.
   if (is_engine_idle && !timeline_.has_backlog() &&
       writer_.get_undurable_time() == kMaxTime &&
-      links_.get_unacknowledged_time() > grants.get_expected_time()) {
-    timeline_.write_history_through(grants.get_expected_time(), writer_);
+      links_.get_unacknowledged_time() > grants.get_target_time()) {
+    timeline_.write_history_through(grants.get_target_time(), writer_);
   }
   const Time unfinished_time = timeline_.get_unfinished_time();
   // A busy engine would raise the grant a little with each slice.
-  if (!is_engine_idle && unfinished_time <= grants.get_expected_time()) return;
+  if (!is_engine_idle && unfinished_time <= grants.get_target_time()) return;
   grants.raise_grant(std::min({unfinished_time, writer_.get_undurable_time(),
                                links_.get_unacknowledged_time(),
                                active_->admission.get_queued_time()}) -

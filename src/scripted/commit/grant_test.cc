@@ -1,3 +1,4 @@
+#include "commit/grant_issuer.h"
 #include "commit/grant_table.h"
 #include "scripted/cluster_fixture.h"
 
@@ -23,7 +24,7 @@ class GrantTest : public ClusterFixture {
     cluster.run_for(4 * kStep);
     for (const NodeIndex node : cluster.list_nodes()) {
       submit_batch(node, {.source = std::to_string(node),
-                          .watermark = granted_time_,
+                          .watermark = granted_time_ + kGrantMargin,
                           .readings = {{granted_time_, node}}});
     }
     cluster.run_for(kStep);
@@ -133,6 +134,74 @@ TEST_F(GrantTest, RefusesATimeWhoseCommitIsStillBeingWritten) {
   EXPECT_FALSE(result->has_value());
   set_register_stalled(false);
   EXPECT_EQ(wait_for_admission(result), Admission::kTooLate);
+}
+
+// The source of kLeaf breaks its watermark.
+class FirmGrantTest : public GrantTest {
+ protected:
+  Future<IngestResult> submit_late_reading(Time time) {
+    return submit_batch(kLeaf, {.source = std::to_string(kLeaf),
+                                .watermark = granted_time_ + kStep,
+                                .readings = {{time, kLeaf}}});
+  }
+};
+
+TEST_F(FirmGrantTest, TheReadingRevokesNothingAndIsRefusedOnceCommitted) {
+  const auto result = submit_late_reading(held_time_ + 1);
+  get_cluster().run_for(kStep);
+  EXPECT_FALSE(result->has_value());
+  advance_slow_source(granted_time_);
+  EXPECT_EQ(wait_for_admission(result), Admission::kTooLate);
+  EXPECT_EQ(count_readings(0, kLeaf), 1);
+}
+
+TEST_F(FirmGrantTest, TheReadingIsAdmittedIfCommitDoesNotReachItInTime) {
+  EXPECT_EQ(wait_for_admission(submit_late_reading(held_time_ + 1)),
+            Admission::kAccepted);
+}
+
+TEST_F(FirmGrantTest, TheReadingIsLookedUpAgainAfterItsWait) {
+  const auto result = submit_late_reading(held_time_ + 1);
+  // Without a source, the same reading revokes the grant.
+  const auto copy =
+      submit_batch(kLeaf, {.readings = {{held_time_ + 1, kLeaf}}});
+  get_cluster().run_for(kStep / 2);
+  advance_slow_source(granted_time_);
+  EXPECT_THAT(
+      (std::vector{wait_for_admission(result), wait_for_admission(copy)}),
+      ::testing::UnorderedElementsAre(Admission::kAccepted,
+                                      Admission::kDuplicate));
+}
+
+TEST_F(FirmGrantTest, AReadingWithinTheMarginNeedsNoCoordinator) {
+  get_cluster().get_network().cut_links(kLeaf, {0});
+  const auto result = submit_late_reading(granted_time_ + 1);
+  EXPECT_EQ(get_cluster().wait_for_result(result, kStep / 2)->admissions.at(0),
+            Admission::kAccepted);
+}
+
+// The reading arrives with the watermark that it seems to break, which only a
+// part of an earlier attempt has brought to this primary.
+TEST_F(GrantTest, AnUnpublishedWatermarkProtectsTheReadingsOfARetry) {
+  const Time watermark = granted_time_ + kStep;
+  const std::string source = std::to_string(kLeaf);
+  get_cluster().get_network().cut_links(9, {6});
+  submit_batch(9,
+               {.source = source,
+                .watermark = watermark,
+                .readings = {{watermark, kLeaf}, {watermark - kStep / 2, 6}}});
+  get_cluster().run_for(kStep / 2);
+  const auto result =
+      submit_batch(kLeaf, {.source = source,
+                           .watermark = watermark,
+                           .readings = {{watermark - kStep / 2, kLeaf}}});
+  for (const NodeIndex node : get_cluster().list_nodes()) {
+    if (node != kLeaf)
+      submit_batch(node,
+                   {.source = std::to_string(node), .watermark = watermark});
+  }
+  advance_slow_source(watermark);
+  EXPECT_EQ(wait_for_admission(result), Admission::kAccepted);
 }
 
 // kSender sends kLeaf an event at a time that kLeaf has granted. Their LPs have

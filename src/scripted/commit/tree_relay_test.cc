@@ -80,11 +80,14 @@ TEST_F(TreeRelayTest, SendsFrequentWatermarksInFewPackets) {
   EXPECT_LE(batches_.size(), 135);
 }
 
-TEST_F(TreeRelayTest, DropsTheWatermarksOfAnEndedEpoch) {
+TEST_F(TreeRelayTest, KeepsOnlyTheWatermarksOfAnEndedEpoch) {
   child_tree_.add_watermark("gateway", 1);
+  child_tree_.set_grant({}, /*is_urgent=*/true);
   start_epoch(child_tree_, 10);
   cluster_.run_for(100 * kMillisecond);
-  EXPECT_TRUE(batches_.empty());
+  const pb::NodeUpdate& update = batches_.at(0).updates(0);
+  EXPECT_EQ(update.watermarks_size(), 1);
+  EXPECT_FALSE(update.has_grant());
 }
 
 TEST_F(TreeRelayTest, TheRootTakesEachUpdateOnceAndInOrder) {

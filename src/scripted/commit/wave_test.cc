@@ -68,15 +68,17 @@ TEST_F(WaveTest, ABurstOfClosesReleasesTheCommitPoint) {
   EXPECT_GT(read_commit_point(0).value(), held_time_);
 }
 
-TEST_F(WaveTest, AnAdmittedWatermarkEndsWithItsEpoch) {
-  get_cluster().get_network().cut_links(5, {6, 7, 0, 1});
-  submit_batch(5, create_batch(held_time_ + 1));
-  get_cluster().run_for(kStep);
-  get_cluster().stop_nodes({5});
+TEST_F(WaveTest, AWatermarkWaitsUntilItsReadingsAreDurable) {
+  // The coordinator is no member of the log of LP 1.
+  IngestBatch batch = create_batch(held_time_ + 1);
+  batch.readings[0].sensor = 1;
+  get_cluster().get_network().cut_links(1, {2, 3, 4, 5});
+  submit_batch(1, batch);
+  get_cluster().run_for(kStep / 2);
+  get_cluster().stop_nodes({1});
   get_cluster().run_for(4 * kSecond);
-  EXPECT_EQ(
-      write_batch(0, create_batch(held_time_ + 1)).value().admissions.at(0),
-      Admission::kAccepted);
+  EXPECT_EQ(write_batch(0, batch).value().admissions.at(0),
+            Admission::kAccepted);
 }
 
 TEST_F(WaveTest, RecoveryRejectsOldDisksThatLackAReadingWithoutEffect) {

@@ -106,10 +106,22 @@ MUTATIONS = [
         "if (!MUTANT) ORIGINAL",
     ),
     Mutation(
-        "keep_admitted_watermarks_across_epochs",
-        "sources/source_table.cc",
-        "std::max(entry.second.watermark, commit_time)",
-        "std::max(ORIGINAL, MUTANT ? entry.second.limit : kMinTime)",
+        "send_watermark_before_durable",
+        "ingest/primary_admission.cc",
+        "watermark + 1,",
+        "MUTANT ? kMinTime : ORIGINAL",
+    ),
+    Mutation(
+        "send_watermark_before_protected_reading",
+        "ingest/primary_admission.cc",
+        "request.earlier_watermarks.published",
+        "(MUTANT ? request.earlier_watermarks.received : ORIGINAL)",
+    ),
+    Mutation(
+        "wait_for_commit_without_timeout",
+        "ingest/primary_admission.cc",
+        "context_.get_running_time() < request.start_time + kFirmGrantDuration",
+        "MUTANT || ORIGINAL",
     ),
     Mutation(
         "keep_voided_grant",
