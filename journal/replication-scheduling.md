@@ -92,3 +92,35 @@ For the coupled plant the ensemble hardly helps on these machines: the last reco
 
 **Five nodes.** A recording waits rather than evict a baseline for which a run waits. `SmallCacheTest` passes without this rule, since turns of
 five runs keep equal requests in step. We have not measured it on five machines.
+
+## First replications first
+
+At a shift change, a planner waited up to 38 s for any interval: a scenario kept one thread until its turn, and from the 17th on none started.
+Figures here are virtual times of `scenario_scheduling_test.cc`, in which every task takes equally long. Each test depends on one of the changes.
+
+| Change | Case | Before | After |
+|---|---|---|---|
+| The first five replications precede all later ones; 32 scenarios may start | 20 planners ask for 30 pairs on 15 nodes: until all have five | 21.6 s | 5.7 s |
+| | Until all have 30 | 28.1 s | 28.2 s |
+| Runs outlive their scheduler | A run of 9.3 s loses its scheduler after a third | 12.5 s | 9.6 s |
+| | A Time Warp run of 22.8 s; its two seeds differ | 27.6 s | 20.1 s |
+| A stall counts as slowness | Five pairs of 30 ms, and one node's thread never runs | 30.1 s | 1.1 s |
+
+**Which run may suspend which.** A request with a `precision` needs particular seeds, and so particular nodes. There are now three
+priorities: single runs and the forecast, the first replications of a narrow change, and the rest. An area stop gets no such priority. It would keep
+a baseline's node for five times as long as a station stop and save only 30%, so its first replications take any idle node instead.
+A station stop does the same once its expected wait exceeds what the baseline saves.
+
+**Eight warm baselines.** The earlier decision against a permanent ensemble was about 30. Eight of the reference plant cost 1.5 threads of 68, and
+a precision of 3 jobs needed 7 replications on average. Every such request needs the same ones, so 16 station stops in 30 s would keep each of their
+nodes 80% busy. While requests arrive, they therefore get a second copy and are renewed ahead of the scenarios' runs. These shares are estimates.
+
+**Outliving a scheduler.** A new scheduler could poll the old run ID, but a result is delivered once, and two schedulers may exist briefly.
+It could take the run over, but two would then take it from each other. Instead it starts a new run, which waits for the old one on the same node and reads
+its result from the cache. If the old one fails, the new one computes. The first version followed a run's backup, which had started later, so the inventory has the progress.
+
+**Wrong guess 4: back up every stalled run.** With stalled Time Warp runs included, a run that kills its nodes spread to the coordinator, and its scenario failed
+after 32 lost schedulers instead of backing off. Only runs on one node get such a backup.
+
+**One interface.** The dispatcher named six kinds of runs in a fixed sequence. Each is now a `RunProducer`, which is offered the idle nodes in five stages.
+We had planned a producer that returns its next run for the dispatcher to place. But placement is what differs among them: the node of a baseline, the fastest nodes, or all.

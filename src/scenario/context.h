@@ -84,6 +84,11 @@ struct ScenarioContext {
   std::map<std::string, ForecastFunction> forecast_functions;
   // The unfinished scenarios that a scheduler of this process has had.
   std::set<std::string> scheduled_ids;
+  // Set when a run may have become startable, so that it need not wait for the
+  // next periodic dispatch.
+  bool is_dispatch_due = false;
+  // Set while a scheduler is destroyed, whose runs the next one recovers.
+  bool is_handing_over = false;
   ForkRelayTree fork_relays;
   RunCostModel run_costs{twin.get_model().object_lps,
                          twin.get_model().lp_count};

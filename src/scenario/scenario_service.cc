@@ -47,7 +47,9 @@ class ScenarioService::Implementation {
     host.tick();
     store.tick();
     if (find_scheduler_node() != context.twin.get_node_index()) {
+      context.is_handing_over = true;
       scheduler.reset();
+      context.is_handing_over = false;
     } else {
       if (!scheduler) scheduler.emplace(context, store, forecast_horizon_);
       scheduler->tick();

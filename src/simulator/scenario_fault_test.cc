@@ -33,11 +33,6 @@ class ScenarioFaultTest : public ScenarioFixture {
     cluster_.get_machine(node).end_outage();
     environment_.run_for(4 * kSecond);
   }
-
-  void set_task_intervals(Duration interval) {
-    for (NodeIndex node = 0; node < cluster_.get_node_count(); ++node)
-      cluster_.get_machine(node).set_scenario_task_interval(interval);
-  }
 };
 
 TEST_F(ScenarioFaultTest, ChangeOfAnEarlierReleaseFailsOnlyItsScenario) {

@@ -19,6 +19,7 @@ struct ScenarioClusterOptions {
   Duration max_bulk_latency = 5 * kMillisecond;
   // Of the what-ifs on each node.
   std::size_t memory_budget_bytes = std::size_t{256} << 20;
+  Duration forecast_horizon = Parameters().forecast_horizon;
 };
 
 // A running cluster of simulated nodes that accepts what-ifs.
@@ -30,7 +31,7 @@ class ScenarioFixture : public testing::Test {
                     .uses_plant = true,
                     .runs_scenarios = true,
                     .scenario_memory_budget_bytes = options.memory_budget_bytes,
-
+                    .forecast_horizon = options.forecast_horizon,
                     .settings = get_default_settings(),
                     .memory_budget_bytes = std::size_t{512} << 20,
                     .network = {.max_bulk_latency = options.max_bulk_latency},
@@ -121,6 +122,11 @@ class ScenarioFixture : public testing::Test {
     return parse_message<pb::ScenarioResult>(
                decompress_bytes(record.result()).value())
         .scenario_runs_size();
+  }
+
+  void set_task_intervals(Duration interval) {
+    for (NodeIndex node = 0; node < cluster_.get_node_count(); ++node)
+      cluster_.get_machine(node).set_scenario_task_interval(interval);
   }
 
   NodeIndex find_scheduler_node() {

@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "scenario/request.h"
 #include "simulator/scenario_fixture.h"
 
 namespace twinwarp::simulator {
@@ -80,7 +81,8 @@ TEST_F(ScenarioSchedulingTest,
 
   environment_.run_for(6 * kSecond);
 
-  EXPECT_EQ(count_baselines(), first_count + 4);
+  // Each of the first baselines has a second copy.
+  EXPECT_EQ(count_baselines(), first_count + 2 * 4);
   const pb::ScenarioRequest request = create_default_request(4);
   const pb::ScenarioRecord record = run_scenario(request);
   EXPECT_LT(record.request().fork_time(), request.fork_time());
@@ -118,6 +120,115 @@ TEST_F(ScenarioSchedulingTest, IdleNodesRepeatTheRunsOfASlowNode) {
   }
 }
 
+TEST_F(ScenarioSchedulingTest, StalledNodeDelaysAnAnswerOnlyBriefly) {
+  cluster_.get_machine(3).set_scenario_task_interval(kHour);
+  for (std::uint64_t seed = 1; seed <= 3; ++seed) {
+    pb::ScenarioRequest request = create_paired_request(5);
+    request.set_seed(seed);
+
+    const pb::ScenarioExecution execution = run_scenario(request).execution();
+
+    EXPECT_GT(execution.wall_duration(), kSecond);
+    EXPECT_LT(execution.wall_duration(), 3 * kSecond);
+  }
+}
+
+TEST_F(ScenarioSchedulingTest, PrecisionHasTheSameResultAfterAFailover) {
+  pb::ScenarioRequest request = create_paired_request(200);
+  request.mutable_precision()->set_kpi("job_count");
+  request.mutable_precision()->set_half_width(0.4);
+  const pb::ScenarioRecord expected = run_scenario(request);
+  ASSERT_GT(count_replications(expected), 12);
+  ASSERT_LT(count_replications(expected), 100);
+  set_task_intervals(10 * kMillisecond);
+  const std::string id = submit_scenario(request);
+  wait_for_record(
+      id, [](const auto& record) { return count_replications(record) >= 6; });
+
+  kill_scheduler();
+
+  EXPECT_EQ(wait_until_done(id).result(), expected.result());
+}
+
+// The scheduler of 32 nodes runs no what-ifs itself.
+class SparedSchedulerTest : public ScenarioSchedulingTest {
+ protected:
+  SparedSchedulerTest() : ScenarioSchedulingTest({.node_count = 32}) {}
+
+  // Returns the time from the submission to the result.
+  Duration measure_wait(const pb::ScenarioRequest& request,
+                        std::optional<Duration> failover_delay) {
+    const Time start_time = environment_.get_time();
+    const std::string id = submit_scenario(request);
+    if (failover_delay) {
+      environment_.run_for(*failover_delay);
+      kill_scheduler();
+    }
+    results_.push_back(wait_until_done(id).result());
+    return environment_.get_time() - start_time;
+  }
+
+  void verify_failover(pb::ScenarioRequest request, Duration task_interval) {
+    set_task_intervals(task_interval);
+    const Duration wait = measure_wait(request, std::nullopt);
+    ASSERT_GT(wait, 8 * kSecond);
+    request.set_seed(1000);
+
+    EXPECT_LT(measure_wait(request, wait / 3), wait * 1.1);
+
+    set_task_intervals(0);
+    measure_wait(request, std::nullopt);
+    EXPECT_EQ(results_[1], results_[2]);
+  }
+
+  std::vector<std::string> results_;
+};
+
+TEST_F(SparedSchedulerTest, SequentialRunOutlivesItsScheduler) {
+  pb::ScenarioRequest request = create_request();
+  request.set_horizon(kMinute);
+  request.set_engine(pb::ScenarioRequest::SEQUENTIAL);
+  verify_failover(request, 150 * kMillisecond);
+}
+
+TEST_F(SparedSchedulerTest, TimeWarpRunOutlivesItsScheduler) {
+  pb::ScenarioRequest request = create_request();
+  request.set_horizon(20 * kSecond);
+  request.set_engine(pb::ScenarioRequest::TIME_WARP);
+  request.set_worker_count(2);
+  verify_failover(request, 100 * kMillisecond);
+}
+
+TEST_F(SparedSchedulerTest, RecordingsOutliveTheirScheduler) {
+  pb::ScenarioRequest request = create_paired_request(24);
+  request.clear_changes();
+  verify_failover(request, 150 * kMillisecond);
+}
+
+class WarmBaselineTest : public ScenarioSchedulingTest {
+ protected:
+  WarmBaselineTest()
+      : ScenarioSchedulingTest(
+            {.node_count = 15, .forecast_horizon = kMinute}) {}
+};
+
+TEST_F(WarmBaselineTest, FirstRequestFindsItsFirstBaselines) {
+  // The forecast is then too costly to be replicated.
+  set_task_intervals(300 * kMillisecond);
+  environment_.run_for(150 * kSecond);
+  pb::ScenarioRequest request = create_default_request(30);
+  request.set_sample_interval(kMinute);
+  request.mutable_precision()->set_kpi("job_count");
+  request.mutable_precision()->set_half_width(1000);
+
+  const pb::ScenarioRecord record = run_scenario(request);
+
+  EXPECT_LT(record.request().fork_time(), request.fork_time());
+  EXPECT_EQ(record.execution().shared_run_count(), kInitialReplicationCount);
+  EXPECT_GE(record.execution().differential_run_count(),
+            kFirstReplicationCount);
+}
+
 class ManyWorkersTest : public ScenarioSchedulingTest {
  protected:
   ManyWorkersTest() : ScenarioSchedulingTest({.node_count = 15}) {}
@@ -125,7 +236,7 @@ class ManyWorkersTest : public ScenarioSchedulingTest {
 
 TEST_F(ManyWorkersTest, SimultaneousReplicatedScenariosEndInTurn) {
   std::vector<std::shared_ptr<std::string>> ids;
-  for (int planner = 0; planner < 5; ++planner) {
+  for (int planner = 0; planner < 10; ++planner) {
     pb::ScenarioRequest request = create_request();
     request.set_planner(std::to_string(planner));
     request.set_horizon(5 * kMinute);
@@ -142,6 +253,31 @@ TEST_F(ManyWorkersTest, SimultaneousReplicatedScenariosEndInTurn) {
   std::ranges::sort(durations);
   // With equal shares, all but the first would end together.
   EXPECT_LT(durations[1], durations.back() * 0.7);
+}
+
+TEST_F(ManyWorkersTest, EveryPlannerGetsItsFirstReplicationsEarly) {
+  constexpr int kPlannerCount = 20;
+  set_task_intervals(10 * kMillisecond);
+  std::vector<std::shared_ptr<std::string>> ids;
+  const Time start_time = environment_.get_time();
+  for (int planner = 0; planner < kPlannerCount; ++planner) {
+    pb::ScenarioRequest request = create_paired_request(30);
+    // The dashboard names no planner.
+    if (planner % 2 == 0) request.set_planner(std::to_string(planner));
+    ids.push_back(send_scenario(request));
+  }
+  environment_.run_for(kSecond);
+
+  for (const auto& id : ids) {
+    wait_for_record(*id, [](const auto& record) {
+      return count_replications(record) >= int{kFirstReplicationCount};
+    });
+  }
+  const Duration first_wait = environment_.get_time() - start_time;
+  for (const auto& id : ids) wait_until_done(*id);
+  const Duration last_wait = environment_.get_time() - start_time;
+
+  EXPECT_LT(first_wait, last_wait * 0.35);
 }
 
 class SmallCacheTest : public ScenarioSchedulingTest {

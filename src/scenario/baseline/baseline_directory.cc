@@ -1,5 +1,6 @@
 #include "scenario/baseline/baseline_directory.h"
 
+#include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -38,6 +39,37 @@ Duration get_horizon(const RunMonitor& run) {
   return run.get_specification().request().horizon();
 }
 
+pb::RunSpecification specify_baseline_run(const pb::BaselineUse& use,
+                                          Duration horizon) {
+  pb::RunSpecification specification;
+  pb::ScenarioRequest& request = *specification.mutable_request();
+  request.set_id("baseline");
+  request.set_fork_time(use.id().fork_time());
+  request.set_seed(use.id().seed());
+  request.set_sample_interval(use.id().sample_interval());
+  request.set_horizon(horizon);
+  specification.set_priority(pb::BACKGROUND_RUN);
+  *specification.mutable_baseline_use() = use;
+  return specification;
+}
+
+std::string get_recording_key(const BaselineEntry& entry, Duration horizon) {
+  return fmt::format("baseline/{}/{}/{}/{}/{}", entry.id.fork_time(),
+                     entry.id.seed(), entry.id.sample_interval(), horizon,
+                     entry.recording_extension);
+}
+
+pb::RunSpecification specify_recording(const BaselineEntry& entry,
+                                       Duration horizon, NodeIndex node) {
+  pb::RunSpecification specification =
+      specify_baseline_run(entry.specify_use(node), horizon);
+  specification.mutable_baseline_use()->set_is_recorded(true);
+  specification.mutable_request()->set_recorded_extension(
+      entry.recording_extension);
+  specification.set_result_key(get_recording_key(entry, horizon));
+  return specification;
+}
+
 }  // namespace
 
 Duration BaselineEntry::get_cached_horizon() const {
@@ -51,7 +83,7 @@ std::set<NodeIndex> BaselineEntry::list_nodes() const {
   std::set<NodeIndex> nodes;
   for (const auto& [node, copy] : copies) nodes.insert(node);
   for (const auto& [node, run] : transfers) nodes.insert(node);
-  if (recording != nullptr) nodes.insert(recording->get_nodes().front());
+  if (recording) nodes.insert(recording->get_run().get_nodes().front());
   return nodes;
 }
 
@@ -79,6 +111,20 @@ pb::BaselineUse BaselineEntry::specify_use(NodeIndex node) const {
   return use;
 }
 
+// The runs that occupy its nodes may last as long again as they have.
+Duration BaselineEntry::estimate_wait(Time now) const {
+  return (demand + now - last_served_time) /
+         std::max<Duration>(std::ssize(copies) + std::ssize(transfers), 1);
+}
+
+bool BaselineDirectory::start_runs(DispatchStage stage, NodePool& pool) {
+  if (stage == DispatchStage::kSpare) start_backup_recordings(pool);
+  if (stage != DispatchStage::kBackup) return true;
+  start_transfers(pool.list_idle_nodes());
+  // The idle nodes will soon have work for the waiting runs.
+  return !has_awaited_transfers();
+}
+
 std::vector<NodeIndex> BaselineDirectory::tick() {
   commit_point_ = context_.twin.get_statistics().commit_point;
   remove_unused_entries();
@@ -86,30 +132,26 @@ std::vector<NodeIndex> BaselineDirectory::tick() {
   std::vector<NodeIndex> suspected_nodes;
   for (const auto& [key, entry] : entries_) {
     poll_transfers(*entry);
-    if (entry->recording == nullptr) continue;
-    poll_backup_run(entry->recording, entry->backup_recording);
-    RunMonitor& run = *entry->recording;
+    if (!entry->recording || !entry->recording->poll_outcome()) continue;
+    RunMonitor& run = entry->recording->get_run();
+    update_copies(run);
     if (run.get_status().has_result()) {
-      update_copies(run);
       const Duration horizon = get_horizon(run);
       if (std::exchange(recorded_horizon_, horizon) != horizon)
         stragglers_ = {};
-      stragglers_.record_duration(run.get_age());
+      if (!run.get_status().is_recovered())
+        stragglers_.record_duration(run.get_age());
       entry->results[horizon] = {
           entry->recording_extension,
           std::make_shared<const std::string>(run.take_result())};
       ++entry->completed_recording_count;
-    } else if (run.get_status().has_failure()) {
-      update_copies(run);
+    } else {
       const pb::RunFailure& failure = run.get_status().failure();
       spdlog::info("recording the baseline with seed={} failed: {}",
                    entry->id.seed(), failure.message());
       if (!failure.is_permanent())
         suspected_nodes.push_back(failure.suspected_node());
       ++entry->failed_recording_count;
-    } else {
-      run.tick();
-      continue;
     }
     entry->recording.reset();
   }
@@ -141,7 +183,6 @@ void BaselineDirectory::remove_unused_entries() {
       entry->last_use_time = now;
     } else {
       entry->recording.reset();
-      entry->backup_recording.reset();
       entry->transfers.clear();
       ++unused_count;
     }
@@ -297,18 +338,7 @@ void BaselineDirectory::reset_demand() {
 }
 
 std::unique_ptr<RunMonitor> BaselineDirectory::start_run(
-    const pb::BaselineUse& use, Duration horizon, NodeIndex node,
-    Duration extension) {
-  pb::RunSpecification specification;
-  pb::ScenarioRequest& request = *specification.mutable_request();
-  request.set_id("baseline");
-  request.set_fork_time(use.id().fork_time());
-  request.set_seed(use.id().seed());
-  request.set_sample_interval(use.id().sample_interval());
-  request.set_horizon(horizon);
-  request.set_recorded_extension(extension);
-  specification.set_is_background(true);
-  *specification.mutable_baseline_use() = use;
+    pb::RunSpecification specification, NodeIndex node) {
   context_.run_costs.assign_workers({node}, context_.get_monotonic_time(),
                                     specification);
   return std::make_unique<RunMonitor>(context_, std::move(specification),
@@ -318,20 +348,19 @@ std::unique_ptr<RunMonitor> BaselineDirectory::start_run(
 std::optional<NodeIndex> BaselineDirectory::start_recording(
     BaselineEntry& entry, Duration horizon, Duration extension,
     const std::vector<NodeIndex>& idle_nodes) {
-  TWINWARP_CHECK(entry.recording == nullptr);
-  std::optional<NodeIndex> node = entry.find_copy(idle_nodes);
+  TWINWARP_CHECK(!entry.recording);
+  entry.recording_extension = extension;
+  const auto location =
+      result_locations_.extract(get_recording_key(entry, horizon));
+  const bool is_running = location && location.mapped().is_running;
+  std::optional<NodeIndex> node =
+      is_running ? location.mapped().node : entry.find_copy(idle_nodes);
   if (!node) node = choose_node(entry, horizon, idle_nodes);
   if (!node) return std::nullopt;
-  entry.recording_extension = extension;
-  entry.recording = start_recording_run(entry, horizon, *node);
+  pb::RunSpecification specification = specify_recording(entry, horizon, *node);
+  specification.set_recovers_result(is_running);
+  entry.recording.emplace(start_run(std::move(specification), *node));
   return node;
-}
-
-std::unique_ptr<RunMonitor> BaselineDirectory::start_recording_run(
-    const BaselineEntry& entry, Duration horizon, NodeIndex node) {
-  pb::BaselineUse use = entry.specify_use(node);
-  use.set_is_recorded(true);
-  return start_run(use, horizon, node, entry.recording_extension);
 }
 
 std::map<NodeIndex, BaselineDirectory::CacheLoad>
@@ -382,26 +411,29 @@ BaselineDirectory::list_entries_to_copy() const {
   for (const auto& [key, entry] : entries_) {
     const std::size_t count = entry->copies.size() + entry->transfers.size();
     // Each copy is the source of one transfer at a time.
-    if (entry->demand == 0 || entry->recording != nullptr ||
+    const bool lacks_copy = entry->is_hot && count == 1;
+    if ((entry->demand == 0 && !lacks_copy) || entry->recording ||
         entry->transfers.size() >= entry->copies.size() ||
         count >= kMaxCopyCount ||
         entry->failed_transfer_count >= kMaxFailedTransferCount) {
       continue;
     }
-    // The runs that occupy its nodes may last as long again as they have.
-    entries.emplace((entry->demand + context_.get_monotonic_time() -
-                     entry->last_served_time) /
-                        static_cast<Duration>(count),
+    entries.emplace(entry->estimate_wait(context_.get_monotonic_time()) +
+                        (lacks_copy ? estimate_transfer_duration() + 1 : 0),
                     entry.get());
   }
   return entries;
 }
 
-void BaselineDirectory::start_transfers(
-    const std::vector<NodeIndex>& idle_nodes) {
-  const Duration transfer_duration = transfer_duration_.value_or(
+Duration BaselineDirectory::estimate_transfer_duration() const {
+  return transfer_duration_.value_or(
       static_cast<Duration>(latest_copy_.size_bytes) *
       kAssumedByteTransferDuration);
+}
+
+void BaselineDirectory::start_transfers(
+    const std::vector<NodeIndex>& idle_nodes) {
+  const Duration transfer_duration = estimate_transfer_duration();
   const auto entries = list_entries_to_copy();
   if (entries.empty() || entries.begin()->first <= transfer_duration) return;
   std::set<NodeIndex> receivers;
@@ -410,6 +442,8 @@ void BaselineDirectory::start_transfers(
   }
   std::map<NodeIndex, CacheLoad> loads = measure_cache_loads();
   std::vector<NodeIndex> targets = idle_nodes;
+  std::ranges::stable_sort(targets, {},
+                           [&](NodeIndex node) { return loads[node].penalty; });
   targets.insert(targets.end(), eligible_nodes_.begin(), eligible_nodes_.end());
   // With two awaited baselines, a node evicts one when a second run starts.
   std::erase_if(targets,
@@ -427,7 +461,8 @@ void BaselineDirectory::start_transfers(
       }
       pb::BaselineUse use = entry->specify_use(target);
       use.set_is_copy_only(true);
-      entry->transfers[target] = start_run(use, horizon, target);
+      entry->transfers[target] =
+          start_run(specify_baseline_run(use, horizon), target);
       receivers.insert(target);
       break;
     }
@@ -435,9 +470,13 @@ void BaselineDirectory::start_transfers(
 }
 
 bool BaselineDirectory::has_awaited_transfers() const {
-  return std::ranges::any_of(entries_, [](const auto& item) {
-    return item.second->demand > 0 && !item.second->transfers.empty();
-  });
+  const Duration max_age = std::max(2 * estimate_transfer_duration(), kSecond);
+  for (const auto& [key, entry] : entries_) {
+    for (const auto& [node, run] : entry->transfers) {
+      if (entry->demand > 0 && run->get_age() < max_age) return true;
+    }
+  }
+  return false;
 }
 
 void BaselineDirectory::update_copies(const RunMonitor& run) {
@@ -474,23 +513,24 @@ void BaselineDirectory::start_backup_recordings(NodePool& pool) {
   std::multimap<Duration, BaselineEntry*, std::greater<>> slowest_first;
   for (const auto& [key, entry] : entries_) {
     // An extension is not comparable.
-    if (entry->recording == nullptr || !entry->copies.empty()) continue;
-    const auto remaining = entry->recording->estimate_remaining_duration();
+    if (!entry->recording || !entry->copies.empty()) continue;
+    const RunMonitor& run = entry->recording->get_run();
+    const auto remaining = run.estimate_remaining_duration();
     if (!remaining) continue;
-    detectors[get_horizon(*entry->recording)].record_duration(
-        entry->recording->get_age() + *remaining);
-    if (!entry->has_had_backup) slowest_first.emplace(*remaining, entry.get());
+    detectors[get_horizon(run)].record_duration(run.get_age() + *remaining);
+    if (!entry->recording->has_had_backup())
+      slowest_first.emplace(*remaining, entry.get());
   }
   for (const auto& [remaining, entry] : slowest_first) {
-    const Duration horizon = get_horizon(*entry->recording);
+    const Duration horizon = get_horizon(entry->recording->get_run());
     // A small gain is not worth the CPU time unless a run waits.
     if (!detectors[horizon].is_straggler(entry->demand > 0 ? remaining
                                                            : remaining / 2))
       continue;
     const auto node = choose_node(*entry, horizon, pool.list_idle_nodes());
     if (!node) return;
-    entry->backup_recording = start_recording_run(*entry, horizon, *node);
-    entry->has_had_backup = true;
+    entry->recording->add_backup(
+        start_run(specify_recording(*entry, horizon, *node), *node));
     pool.add_run({*node}, /*is_long=*/false);
   }
 }
@@ -503,13 +543,13 @@ void BaselineDirectory::reserve_used_nodes(NodePool& pool) const {
 }
 
 void BaselineDirectory::add_runs_to_pool(NodePool& pool,
-                                         bool requires_demand) const {
+                                         pb::RunPriority priority) const {
   for (const auto& [key, entry] : entries_) {
-    if (requires_demand && entry->demand == 0) continue;
-    for (const RunMonitor* run :
-         {entry->recording.get(), entry->backup_recording.get()}) {
-      if (run != nullptr) pool.add_run(run->get_nodes(), /*is_long=*/false);
-    }
+    if (!entry->recording ||
+        (entry->demand > 0 ? pb::EARLY_RUN : pb::BACKGROUND_RUN) > priority)
+      continue;
+    for (const RunMonitor* const run : entry->recording->list_runs())
+      pool.add_run(run->get_nodes(), /*is_long=*/false);
   }
 }
 

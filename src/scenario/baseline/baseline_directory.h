@@ -9,14 +9,22 @@
 #include <tuple>
 #include <vector>
 
-#include "scenario/scheduler/node_pool.h"
-#include "scenario/scheduler/run_monitor.h"
+#include "scenario/scheduler/run_attempts.h"
+#include "scenario/scheduler/run_producer.h"
 #include "scenario/scheduler/straggler_detector.h"
 
 namespace twinwarp {
 
 // A serialized pb::RunResult.
 using SharedResult = std::shared_ptr<const std::string>;
+
+struct ResultLocation {
+  NodeIndex node = 0;
+  bool is_running = false;
+  double progress = 1;
+};
+// By pb::RunSpecification::result_key.
+using ResultLocations = std::map<std::string, ResultLocation>;
 
 // What the scheduler knows of one baseline. It may be outdated, which costs
 // time: a run that misses its baseline simulates the whole plant.
@@ -41,16 +49,15 @@ struct BaselineEntry {
   std::optional<NodeIndex> find_copy(const std::vector<NodeIndex>& nodes) const;
   // Returns how a run on `node` gets the longest copy.
   pb::BaselineUse specify_use(NodeIndex node) const;
+  // Returns how long a further run would wait for a node with a copy.
+  Duration estimate_wait(Time now) const;
 
   pb::BaselineId id;
   std::map<NodeIndex, Copy> copies;
   // By recorded horizon.
   std::map<Duration, Result> results;
-  std::unique_ptr<RunMonitor> recording;
+  std::optional<RunAttempts> recording;
   Duration recording_extension = 0;
-  // Requires `recording`.
-  std::unique_ptr<RunMonitor> backup_recording;
-  bool has_had_backup = false;
   std::uint32_t completed_recording_count = 0;
   std::uint32_t failed_recording_count = 0;
   // The copies in progress, by target node.
@@ -58,6 +65,8 @@ struct BaselineEntry {
   std::uint32_t failed_transfer_count = 0;
   // The expected duration of all runs that wait for this baseline.
   Duration demand = 0;
+  // Whether most requests need it, so that it gets a second copy in advance.
+  bool is_hot = false;
   // When no run waited for it, or one started.
   Time last_served_time = 0;
   Time last_use_time = 0;
@@ -68,12 +77,18 @@ using BaselineReference = std::shared_ptr<BaselineEntry>;
 
 // Tracks the baselines in the nodes' caches, and the runs that record them. See
 // journal/shared-baselines.md.
-class BaselineDirectory {
+class BaselineDirectory : public RunProducer {
  public:
   explicit BaselineDirectory(ScenarioContext& context) : context_(context) {}
 
-  // Returns the suspected node of each recording that has failed.
-  std::vector<NodeIndex> tick();
+  std::vector<NodeIndex> tick() override;
+  bool needs_dispatch() const override {
+    return !list_entries_to_copy().empty();
+  }
+  bool start_runs(DispatchStage stage, NodePool& pool) override;
+  // A recording for which runs wait counts as an early run.
+  void add_runs_to_pool(NodePool& pool,
+                        pb::RunPriority priority) const override;
 
   // Returns an entry for each replication of `request`. Without
   // `creates_entries`, it is null unless some node has the baseline.
@@ -103,10 +118,10 @@ class BaselineDirectory {
       BaselineEntry& entry, Duration horizon, Duration extension,
       const std::vector<NodeIndex>& idle_nodes);
 
-  // Copies the baselines with the longest waits to nodes that have no awaited
-  // one, `idle_nodes` first, as far as a copy takes less time than it saves.
-  void start_transfers(const std::vector<NodeIndex>& idle_nodes);
-  bool has_awaited_transfers() const;
+  // A later start_recording continues the recordings in progress among these.
+  void set_result_locations(ResultLocations locations) {
+    result_locations_ = std::move(locations);
+  }
 
   // Takes the contents of a node's cache from `run`, which has an outcome.
   void update_copies(const RunMonitor& run);
@@ -114,11 +129,6 @@ class BaselineDirectory {
       NodeIndex node,
       const google::protobuf::RepeatedPtrField<pb::CachedBaseline>& baselines);
 
-  // Repeats the slowest recordings on idle nodes of `pool`.
-  void start_backup_recordings(NodePool& pool);
-
-  // Adds the recordings, or only those for which runs wait.
-  void add_runs_to_pool(NodePool& pool, bool requires_demand = false) const;
   // Adds a run on each node that has the only copy of a baseline in use.
   void reserve_used_nodes(NodePool& pool) const;
 
@@ -146,12 +156,16 @@ class BaselineDirectory {
   std::optional<NodeIndex> choose_node(
       const BaselineEntry& entry, Duration horizon,
       const std::vector<NodeIndex>& nodes) const;
-  std::unique_ptr<RunMonitor> start_run(const pb::BaselineUse& use,
-                                        Duration horizon, NodeIndex node,
-                                        Duration extension = 0);
-  std::unique_ptr<RunMonitor> start_recording_run(const BaselineEntry& entry,
-                                                  Duration horizon,
-                                                  NodeIndex node);
+  std::unique_ptr<RunMonitor> start_run(pb::RunSpecification specification,
+                                        NodeIndex node);
+  // Repeats the slowest recordings on idle nodes of `pool`.
+  void start_backup_recordings(NodePool& pool);
+  // Copies the baselines with the longest waits to nodes that have no awaited
+  // one, `idle_nodes` first, as far as a copy takes less time than it saves.
+  void start_transfers(const std::vector<NodeIndex>& idle_nodes);
+  Duration estimate_transfer_duration() const;
+  // Ignores those that are overdue.
+  bool has_awaited_transfers() const;
   // By the time for which their runs will wait, the longest first.
   std::multimap<Duration, BaselineEntry*, std::greater<>> list_entries_to_copy()
       const;
@@ -161,6 +175,7 @@ class BaselineDirectory {
 
   ScenarioContext& context_;
   std::map<Key, BaselineReference> entries_;
+  ResultLocations result_locations_;
   BaselineEntry::Copy latest_copy_;
   // Of the latest recording, for each nanosecond of its horizon.
   std::optional<double> measured_byte_rate_;

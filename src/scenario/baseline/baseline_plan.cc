@@ -94,8 +94,9 @@ BaselineMode choose_baseline_mode(const ScenarioContext& context,
 
 BaselinePlan::BaselinePlan(BaselineDirectory& directory,
                            const pb::ScenarioRequest& request,
-                           BaselineMode mode)
+                           BaselineMode mode, Duration run_duration)
     : directory_(directory),
+      run_duration_(run_duration),
       mode_(mode),
       horizon_(request.horizon()),
       extension_(request.extension()),
@@ -147,12 +148,13 @@ BaselinePlan::Step BaselinePlan::take_step(
     return {Kind::kWait};
   const Duration cached_horizon = entry->get_cached_horizon();
   if (cached_horizon < horizon_) {
-    if (mode_ == BaselineMode::kRecorded && entry->recording != nullptr) {
+    if (mode_ == BaselineMode::kRecorded && entry->recording) {
       const bool overtakes_recording =
           has_spare_nodes && cached_horizon == 0 &&
           !is_computed_by_recording(run_index) &&
           (!has_narrow_changes_ ||
-           entry->recording->get_status().progress() < kMaxOvertakenProgress);
+           entry->recording->get_run().get_status().progress() <
+               kMaxOvertakenProgress);
       return {overtakes_recording ? Kind::kRun : Kind::kWait,
               idle_nodes.front()};
     }
@@ -167,9 +169,14 @@ BaselinePlan::Step BaselinePlan::take_step(
     entry->last_served_time = now;
     return {Kind::kRun, *node, entry->specify_use(*node)};
   }
-  // The baseline would save a wide change less than the wait for it costs.
-  return {has_spare_nodes && !has_narrow_changes_ ? Kind::kRun : Kind::kWait,
-          idle_nodes.front()};
+  // The baseline saves a wide change less than any wait for it costs.
+  const auto saved_duration = static_cast<Duration>(
+      (1 - kNarrowChangeCost) * static_cast<double>(run_duration_));
+  if (!has_spare_nodes ||
+      (has_narrow_changes_ && entry->estimate_wait(now) < saved_duration))
+    return {Kind::kWait};
+  entry->demand -= std::min(entry->demand - 1, run_duration_ - saved_duration);
+  return {Kind::kRun, idle_nodes.front()};
 }
 
 std::optional<BaselinePlan::Step> BaselinePlan::find_differential_step(

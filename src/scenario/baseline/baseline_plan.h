@@ -49,8 +49,9 @@ class BaselinePlan {
     std::optional<pb::BaselineUse> use;
   };
 
+  // `run_duration` is that of a full run.
   BaselinePlan(BaselineDirectory& directory, const pb::ScenarioRequest& request,
-               BaselineMode mode);
+               BaselineMode mode, Duration run_duration);
 
   // Returns null unless a recording has computed the run.
   SharedResult find_result(std::uint32_t run_index) const;
@@ -79,6 +80,7 @@ class BaselinePlan {
   bool needs_recording(const BaselineReference& entry) const;
 
   BaselineDirectory& directory_;
+  const Duration run_duration_;
   const BaselineMode mode_;
   const Duration horizon_;
   const Duration extension_;

@@ -38,9 +38,17 @@ void CacheInventory::record_inventories(
       const auto inventory = parse_message<pb::NodeInventory>(value);
       baselines_.set_copies(inventory.node(), inventory.baselines());
       for (const std::string& key : inventory.result_keys())
-        locations_[key] = inventory.node();
+        locations_[key] = {inventory.node()};
+      for (const auto& entry : inventory.run_progress()) {
+        const ResultLocation run = {inventory.node(), true, entry.second};
+        // A run may have a backup.
+        ResultLocation& best =
+            locations_.try_emplace(entry.first, run).first->second;
+        if (best.is_running && run.progress > best.progress) best = run;
+      }
     }
   }
+  baselines_.set_result_locations(locations_);
 }
 
 }  // namespace twinwarp

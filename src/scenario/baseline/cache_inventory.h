@@ -9,11 +9,8 @@
 
 namespace twinwarp {
 
-// The node that has cached each pb::RunSpecification::result_key.
-using ResultLocations = std::map<std::string, NodeIndex>;
-
-// Asks all nodes once for the baselines and results that they computed for an
-// earlier scheduler.
+// Asks all nodes once for the baselines and results that they have computed,
+// or are computing, for an earlier scheduler.
 class CacheInventory {
  public:
   CacheInventory(const ScenarioContext& context, BaselineDirectory& baselines)

@@ -61,7 +61,8 @@ std::uint32_t ForecastEnsemble::choose_replication_count(
   return is_demanded ? static_cast<std::uint32_t>(count) : 0;
 }
 
-void ForecastEnsemble::start_runs(NodePool& pool) {
+bool ForecastEnsemble::start_runs(DispatchStage stage, NodePool& pool) {
+  if (stage != DispatchStage::kIdle) return true;
   if (std::exchange(is_size_due_, false)) {
     const std::uint32_t count = choose_replication_count(pool);
     if (count > request_.replication_count()) {
@@ -73,9 +74,9 @@ void ForecastEnsemble::start_runs(NodePool& pool) {
               : BaselineMode::kUnused);
     }
   }
-  if (!can_start_run()) return;
+  if (!needs_dispatch()) return true;
   next_->add_baseline_demand();
-  while (can_start_run() &&
+  while (needs_dispatch() &&
          2 * pool.list_idle_nodes().size() *
                  context_.executor.get_thread_count() >
              pool.count_threads() &&
@@ -84,16 +85,18 @@ void ForecastEnsemble::start_runs(NodePool& pool) {
     const Outcome outcome =
         next_->start_planned_run(pool, /*has_spare_nodes=*/false);
     if (outcome == Outcome::kStarted) continue;
-    if (outcome == Outcome::kWaiting) return;
+    if (outcome == Outcome::kWaiting) break;
     const std::vector<NodeIndex> nodes =
         pool.allocate_nodes({1, 1}, 1, Sharing::kNever);
-    if (nodes.empty()) return;
+    if (nodes.empty()) break;
     next_->start_run(nodes);
   }
+  return true;
 }
 
-void ForecastEnsemble::add_runs_to_pool(NodePool& pool) const {
-  if (next_ != nullptr) next_->add_runs_to_pool(pool);
+void ForecastEnsemble::add_runs_to_pool(NodePool& pool,
+                                        pb::RunPriority priority) const {
+  if (next_ != nullptr) next_->add_runs_to_pool(pool, priority);
 }
 
 const ScenarioJob* ForecastEnsemble::request_result() {

@@ -4,13 +4,14 @@
 #include <memory>
 #include <vector>
 
+#include "scenario/scheduler/run_producer.h"
 #include "scenario/scheduler/scenario_job.h"
 
 namespace twinwarp {
 
 // Replicates the rolling forecast on idle nodes, so that its KPIs have
 // percentiles. See journal/what-if-questions.md.
-class ForecastEnsemble {
+class ForecastEnsemble : public RunProducer {
  public:
   ForecastEnsemble(ScenarioContext& context, BaselineDirectory& baselines)
       : context_(context), baselines_(baselines) {}
@@ -19,16 +20,13 @@ class ForecastEnsemble {
   // `last_change_time`.
   void set_forecast(const ScenarioJob& forecast, Time last_change_time);
 
-  // Returns the suspected node of each attempt that has failed.
-  std::vector<NodeIndex> tick();
-  bool can_start_run() const {
+  std::vector<NodeIndex> tick() override;
+  bool needs_dispatch() const override {
     return is_size_due_ || (next_ != nullptr && next_->can_start_run());
   }
-  std::size_t count_incomplete_runs() const {
-    return next_ != nullptr ? next_->count_incomplete_runs() : 0;
-  }
-  void start_runs(NodePool& pool);
-  void add_runs_to_pool(NodePool& pool) const;
+  bool start_runs(DispatchStage stage, NodePool& pool) override;
+  void add_runs_to_pool(NodePool& pool,
+                        pb::RunPriority priority) const override;
 
   // Returns the latest complete ensemble, or null. A call raises the budget of
   // the next ones.

@@ -80,10 +80,14 @@ absl::StatusOr<pb::RunSpecification> specify_query_run(
 }  // namespace
 
 Forecaster::Forecaster(ScenarioContext& context, BaselineDirectory& baselines,
-                       LiveChangeMonitor& live_changes, Duration horizon)
+                       LiveChangeMonitor& live_changes,
+                       ForecastEnsemble& ensemble,
+                       const PoolBuilder& pool_builder, Duration horizon)
     : context_(context),
       baselines_(baselines),
       live_changes_(live_changes),
+      ensemble_(ensemble),
+      pool_builder_(pool_builder),
       horizon_(horizon) {}
 
 std::vector<NodeIndex> Forecaster::tick() {
@@ -93,7 +97,6 @@ std::vector<NodeIndex> Forecaster::tick() {
     live_changes_.poll_changes();
   }
   if (next_ != nullptr) suspected_nodes = next_->tick();
-  std::ranges::copy(ensemble_.tick(), std::back_inserter(suspected_nodes));
   expire_leases();
   refresh_forecast();
   send_pending_answers();
@@ -201,14 +204,33 @@ void Forecaster::refresh_forecast() {
 }
 
 void Forecaster::add_runs_to_pool(NodePool& pool,
-                                  bool includes_background) const {
-  if (includes_background) ensemble_.add_runs_to_pool(pool);
-  if (next_ != nullptr) next_->add_runs_to_pool(pool);
+                                  pb::RunPriority priority) const {
+  if (next_ != nullptr) next_->add_runs_to_pool(pool, priority);
+}
+
+// The forecast suspends the replications on its nodes, and slows a distributed
+// run that shares one.
+bool Forecaster::start_runs(DispatchStage stage, NodePool& pool) {
+  if (stage != DispatchStage::kMaintenance || !needs_dispatch()) return true;
+  NodePool spare_pool = pool;
+  baselines_.reserve_used_nodes(spare_pool);
+  NodePool urgent_pool = pool_builder_.create_preemption_pool(
+      pool.count_threads() / kPreemptedThreadDivisor);
+  for (NodePool candidates : {spare_pool, pool, urgent_pool})
+    start_run(candidates, Sharing::kNever);
+  start_run(urgent_pool, Sharing::kAlways);
+  // The forecast alone exceeds the memory budget.
+  if (!last_error_.ok()) return true;
+  // What-ifs that fill the memory for runs must not keep the forecast waiting.
+  urgent_pool.extend_memory_budget(context_.get_checkpoint_budget_bytes());
+  start_run(urgent_pool, Sharing::kAlways, /*max_worker_count=*/1);
+  add_runs_to_pool(pool, pb::URGENT_RUN);
+  return true;
 }
 
 void Forecaster::start_run(NodePool& pool, Sharing sharing,
                            std::size_t max_worker_count) {
-  if (!can_start_run()) return;
+  if (!needs_dispatch()) return;
   const auto range = pool.get_worker_range(next_->get_request());
   last_error_ = range.status();
   if (!range.ok()) return;

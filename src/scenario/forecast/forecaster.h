@@ -8,6 +8,7 @@
 #include "scenario/forecast/forecast_ensemble.h"
 #include "scenario/request.h"
 #include "scenario/scheduler/live_inputs.h"
+#include "scenario/scheduler/pool_builder.h"
 #include "scenario/scheduler/scenario_job.h"
 
 namespace twinwarp {
@@ -15,26 +16,20 @@ namespace twinwarp {
 // Keeps a recent run of the unchanged plant from the commit point. Its workers
 // keep checkpoints, from which they compute the state at the time of a query.
 // See journal/rolling-forecast.md.
-class Forecaster {
+class Forecaster : public RunProducer {
  public:
   // A horizon of 0 disables the forecast.
   Forecaster(ScenarioContext& context, BaselineDirectory& baselines,
-             LiveChangeMonitor& live_changes, Duration horizon);
+             LiveChangeMonitor& live_changes, ForecastEnsemble& ensemble,
+             const PoolBuilder& pool_builder, Duration horizon);
 
-  // Returns the suspected node of each attempt that has failed.
-  std::vector<NodeIndex> tick();
-
-  bool can_start_run() const {
+  std::vector<NodeIndex> tick() override;
+  bool needs_dispatch() const override {
     return next_ != nullptr && next_->can_start_run();
   }
-  void add_runs_to_pool(NodePool& pool, bool includes_background) const;
-  // Starts the next forecast if it is due and `pool` has nodes for it.
-  // It exceeds `max_worker_count` only if its memory requires that.
-  void start_run(NodePool& pool, Sharing sharing,
-                 std::size_t max_worker_count = kMaxWorkerCount);
-  // Whether the forecast alone exceeded the budget in the last start_run.
-  bool exceeds_memory_budget() const { return !last_error_.ok(); }
-  ForecastEnsemble& get_ensemble() { return ensemble_; }
+  bool start_runs(DispatchStage stage, NodePool& pool) override;
+  void add_runs_to_pool(NodePool& pool,
+                        pb::RunPriority priority) const override;
 
   absl::StatusOr<pb::ScenarioRecord> read_record(
       pb::ScenarioRead::Detail detail);
@@ -62,6 +57,10 @@ class Forecaster {
     Time max_expiry_time = kMaxTime;
   };
 
+  // Starts the next forecast if it is due and `pool` has nodes for it.
+  // It exceeds `max_worker_count` only if its memory requires that.
+  void start_run(NodePool& pool, Sharing sharing,
+                 std::size_t max_worker_count = kMaxWorkerCount);
   absl::Status check_availability() const;
   void refresh_forecast();
   void renew_lease(const std::shared_ptr<ScenarioJob>& forecast);
@@ -74,8 +73,9 @@ class Forecaster {
   ScenarioContext& context_;
   BaselineDirectory& baselines_;
   LiveChangeMonitor& live_changes_;
+  ForecastEnsemble& ensemble_;
+  const PoolBuilder& pool_builder_;
   const Duration horizon_;
-  ForecastEnsemble ensemble_{context_, baselines_};
   std::shared_ptr<ScenarioJob> current_;
   std::shared_ptr<ScenarioJob> next_;
   // By fork time.

@@ -18,7 +18,9 @@ namespace twinwarp {
 namespace {
 
 constexpr Duration kLeaseDuration = 3 * kSecond;
-// For this long after its start, another run limits each background run to one
+// A run with a result key waits this long for the next scheduler.
+constexpr Duration kOrphanDuration = 15 * kSecond;
+// For this long after its start, a run limits each of a lower priority to one
 // task for each kBackgroundSliceInterval.
 constexpr Duration kMaxPreemptionDuration = 10 * kSecond;
 constexpr Duration kBackgroundSliceInterval = 200 * kMillisecond;
@@ -57,8 +59,15 @@ struct RunHost::Run {
     return status.outcome_case() != pb::RunStatus::OUTCOME_NOT_SET;
   }
   bool is_active() const {
-    return is_started() && !has_outcome() &&
+    return is_started() && !has_outcome() && !original_id &&
            !specification.baseline_use().is_copy_only();
+  }
+  double get_progress() const {
+    return driver != nullptr ? inputs->get_progress(driver->get_time())
+                             : status.progress();
+  }
+  bool is_recoverable() const {
+    return is_active() && self == 0 && !specification.result_key().empty();
   }
   // Returns the memory that the scheduler has reserved on this node.
   std::size_t get_reserved_bytes(const ScenarioContext& context) const {
@@ -89,6 +98,9 @@ struct RunHost::Run {
   std::uint64_t id = 0;
   Time start_time = 0;
   Time lease_end_time = 0;
+  Time last_poll_time = 0;
+  // The run of an earlier scheduler whose result this one waits for.
+  std::optional<std::uint64_t> original_id;
   // Driver messages that arrived before the start, which is sent down the tree.
   std::vector<std::pair<NodeIndex, std::string>> early_messages;
 
@@ -134,10 +146,14 @@ RunHost::~RunHost() = default;
 void RunHost::handle_poll(const pb::RunPoll& poll,
                           Callback<pb::RunStatus> reply) {
   if (poll.aborts()) {
+    if (const auto entry = runs_.find(poll.run_id());
+        entry != runs_.end() && entry->second->original_id)
+      abort_run(*entry->second->original_id);
     abort_run(poll.run_id());
     return reply(pb::RunStatus());
   }
   Run& run = find_or_add_run(poll.run_id());
+  run.last_poll_time = context_.get_monotonic_time();
   if (run.is_started()) {
     renew_lease(run);
   } else if (poll.has_specification()) {
@@ -192,9 +208,13 @@ void RunHost::tick() {
     Run& run = *(entry++)->second;
     if (now >= run.lease_end_time) {
       abort_run(run.id);
-    } else if (now >= run.poll_end_time) {
-      reply_to_poll(run);
+      continue;
     }
+    if (run.original_id) follow_original_run(run);
+    if (run.is_recoverable() && now < run.last_poll_time + kOrphanDuration &&
+        run.lease_end_time - now < kLeaseDuration * 2 / 3)
+      renew_lease(run);
+    if (now >= run.poll_end_time) reply_to_poll(run);
   }
   stop_oversized_runs();
   limit_memory();
@@ -208,6 +228,11 @@ std::string RunHost::encode_inventory() const {
   inventory.mutable_baselines()->Add(baselines.begin(), baselines.end());
   for (const ResultCache::Entry& entry : results_.get_entries())
     inventory.add_result_keys(entry.key);
+  for (const auto& [id, run] : runs_) {
+    if (run->is_recoverable())
+      (*inventory.mutable_run_progress())[run->specification.result_key()] =
+          run->get_progress();
+  }
   return inventory.SerializeAsString();
 }
 
@@ -291,18 +316,19 @@ void RunHost::limit_memory() {
 
 void RunHost::pace_background_runs() {
   const Time now = context_.get_monotonic_time();
-  const std::size_t preempting_run_count =
-      std::ranges::count_if(runs_, [&](const auto& entry) {
-        const Run& run = *entry.second;
-        return run.is_active() && !run.specification.is_background() &&
-               now - run.start_time < kMaxPreemptionDuration;
-      });
+  pb::RunPriority priority = pb::BACKGROUND_RUN;
+  for (const auto& [id, run] : runs_) {
+    if (run->is_active() && now - run->start_time < kMaxPreemptionDuration)
+      priority = std::min(priority, run->specification.priority());
+  }
   const bool is_slice_due = now >= background_slice_time_;
   if (is_slice_due) background_slice_time_ = now + kBackgroundSliceInterval;
   for (const auto& [id, run] : runs_) {
-    if (run->driver == nullptr || !run->specification.is_background()) continue;
+    if (run->driver == nullptr ||
+        run->specification.priority() == pb::URGENT_RUN)
+      continue;
     if (is_slice_due) run->driver->set_paused(false);
-    run->driver->set_paused(preempting_run_count > 0 &&
+    run->driver->set_paused(run->specification.priority() > priority &&
                             count_active_workers() >
                                 context_.executor.get_thread_count());
   }
@@ -320,12 +346,40 @@ void RunHost::start_run(Run& run, pb::RunSpecification specification) {
   run.self = *self;
   run.start_time = context_.get_monotonic_time();
   run.specification = std::move(specification);
-  if (const std::string* const result =
-          results_.find_result(run.specification.result_key())) {
+  if (!run.specification.recovers_result() || !recover_result(run))
+    load_model(run);
+}
+
+bool RunHost::recover_result(Run& run) {
+  const std::string& key = run.specification.result_key();
+  run.original_id.reset();
+  if (const std::string* const result = results_.find_result(key)) {
     run.specification.clear_result_key();
     run.status.set_is_recovered(true);
-    return complete_run(run, *result);
+    complete_run(run, *result);
+    return true;
   }
+  for (const auto& [id, other] : runs_) {
+    if (id != run.id && other->is_recoverable() &&
+        other->specification.result_key() == key)
+      run.original_id = id;
+  }
+  return run.original_id.has_value();
+}
+
+void RunHost::follow_original_run(Run& run) {
+  const auto entry = runs_.find(*run.original_id);
+  if (entry == runs_.end() || !entry->second->is_active()) {
+    if (!recover_result(run)) load_model(run);
+    return;
+  }
+  Run& original = *entry->second;
+  original.last_poll_time =
+      std::max(original.last_poll_time, run.last_poll_time);
+  run.status.set_progress(original.get_progress());
+}
+
+void RunHost::load_model(Run& run) {
   run.children = WorkerGrid(run.specification.nodes_size(), kMaxGridExtent)
                      .list_children(run.self);
   pb::RunMessage message;
@@ -555,7 +609,8 @@ void RunHost::abort_run(std::uint64_t run_id) {
 }
 
 void RunHost::complete_run(Run& run, std::string result) {
-  if (const std::string& key = run.specification.result_key(); !key.empty())
+  if (const std::string& key = run.specification.result_key();
+      !key.empty() && run.self == 0)
     results_.add_result({key, result, context_.get_monotonic_time()});
   run.status.set_result(std::move(result));
   for (pb::CachedBaseline& baseline : baselines_.list_baselines()) {
@@ -598,9 +653,7 @@ void RunHost::record_failure(Run& run, pb::RunFailure failure) {
 
 void RunHost::reply_to_poll(Run& run) {
   if (!run.poll_reply) return;
-  if (run.driver != nullptr) {
-    run.status.set_progress(run.inputs->get_progress(run.driver->get_time()));
-  }
+  run.status.set_progress(run.get_progress());
   pb::RunStatus status = run.status;
   if (run.status.has_result()) run.status.set_result("");
   std::exchange(run.poll_reply, nullptr)(std::move(status));

@@ -26,8 +26,9 @@ inline constexpr Duration kRunPollInterval = 250 * kMillisecond;
 inline constexpr char kInventoryFunction[] = "scenario.inventory";
 
 // Executes this node's workers. A run exists only while its scheduler polls
-// worker 0, which passes the lease down the run's tree. Nothing is stored:
-// after any failure the scheduler starts a new run.
+// worker 0, which passes the lease down the run's tree, and a little longer if
+// the next scheduler can recover it. Nothing is stored: after any other failure
+// the scheduler starts a new run.
 class RunHost {
  public:
   explicit RunHost(const ScenarioContext& context);
@@ -47,6 +48,10 @@ class RunHost {
   void handle_message(NodeIndex sender, pb::RunMessage& message);
   void handle_link_failure(NodeIndex peer);
   void start_run(Run& run, pb::RunSpecification specification);
+  // Returns false unless this node has the result, or a run that computes it.
+  bool recover_result(Run& run);
+  void follow_original_run(Run& run);
+  void load_model(Run& run);
   void continue_start(Run& run, const absl::StatusOr<SharedModel>& model);
   void check_changes(Run& run, const std::shared_ptr<RunInputs>& inputs);
   void look_up_orders(Run& run, const std::shared_ptr<RunInputs>& inputs,

@@ -40,8 +40,9 @@ pb::ScenarioRequest create_calibration_request(const ScenarioContext& context,
 
 }  // namespace
 
-Calibrator::Calibrator(ScenarioContext& context)
+Calibrator::Calibrator(ScenarioContext& context, const ScenarioQueue& scenarios)
     : context_(context),
+      scenarios_(scenarios),
       max_worker_count_(kMaxWorkerCount),
       next_start_time_(context.get_monotonic_time() + kFirstPassDelay),
       load_check_interval_(kFirstPassDelay),
@@ -71,9 +72,13 @@ void Calibrator::detect_load_change() {
   next_start_time_ = load_check_time_;
 }
 
-void Calibrator::tick(bool has_scenarios) {
+std::vector<NodeIndex> Calibrator::tick() {
   detect_load_change();
-  if (run_ == nullptr) return;
+  if (run_ != nullptr) poll_run();
+  return {};
+}
+
+void Calibrator::poll_run() {
   const Time now = context_.get_monotonic_time();
   const pb::RunStatus& status = run_->get_status();
   if (status.has_result()) {
@@ -84,7 +89,7 @@ void Calibrator::tick(bool has_scenarios) {
         profile.workers_size(), profile.event_count(), profile.round_count(),
         format_duration(profile.duration() / kMillisecond * kMillisecond));
     context_.run_costs.record_run(profile, now);
-  } else if (status.has_failure() || has_scenarios) {
+  } else if (status.has_failure() || !scenarios_.is_empty()) {
     max_worker_count_ = run_->get_nodes().size();
     next_start_time_ = now + kFirstPassDelay;
   } else if (run_->get_age() > kCalibrationTimeout && status.progress() > 0 &&
@@ -115,23 +120,23 @@ void Calibrator::record_timeout() {
   context_.run_costs.record_run(profile, context_.get_monotonic_time());
 }
 
-bool Calibrator::can_start_run() const {
-  return run_ == nullptr &&
+bool Calibrator::needs_dispatch() const {
+  return run_ == nullptr && scenarios_.is_empty() &&
          context_.definition->objects.size() >= kMinCalibratedObjectCount &&
          context_.get_monotonic_time() >= next_start_time_ &&
          context_.twin.get_statistics().commit_point >=
              context_.twin.get_genesis().start_time();
 }
 
-void Calibrator::start_run(const NodePool& pool) {
+bool Calibrator::start_runs(DispatchStage stage, NodePool& pool) {
   const Time now = context_.get_monotonic_time();
-  while (can_start_run()) {
+  while (stage == DispatchStage::kMaintenance && needs_dispatch()) {
     const std::vector<NodeIndex> nodes =
         pool.select_idle_nodes(max_worker_count_);
     if (nodes.empty()) {
       max_worker_count_ = kMaxWorkerCount;
       next_start_time_ = now + kPassInterval;
-      return;
+      break;
     }
     max_worker_count_ = (nodes.size() + 2) / 4;
     if (context_.run_costs.get_measurement_time(nodes.size()) >
@@ -143,6 +148,7 @@ void Calibrator::start_run(const NodePool& pool) {
     run_ = std::make_unique<RunMonitor>(context_, std::move(specification),
                                         3 * kCalibrationTimeout);
   }
+  return true;
 }
 
 }  // namespace twinwarp

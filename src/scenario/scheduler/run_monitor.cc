@@ -10,6 +10,9 @@ namespace twinwarp {
 namespace {
 
 constexpr Duration kPollTimeout = 2 * kSecond;
+// A run without progress is assumed to need this many times as long as it has
+// stalled. Loading a fork takes up to a quarter of a run.
+constexpr Duration kStallFactor = 4;
 
 }  // namespace
 
@@ -51,6 +54,8 @@ RunMonitor::~RunMonitor() {
       specification_.baseline_use().has_source_node(), status_.progress(),
       std::max<Duration>(first_progress_time_ - start_time_, 0) / kMillisecond,
       get_age() / kMillisecond);
+  context_.is_dispatch_due = true;
+  if (context_.is_handing_over && !specification_.result_key().empty()) return;
   pb::RunPoll poll;
   poll.set_run_id(run_id_);
   poll.set_aborts(true);
@@ -73,6 +78,8 @@ void RunMonitor::tick() {
 }
 
 std::optional<Duration> RunMonitor::estimate_remaining_duration() const {
+  const Duration stall = context_.get_monotonic_time() - last_progress_time_;
+  if (nodes_.size() == 1 && stall >= kSecond) return kStallFactor * stall;
   const Duration observed = last_progress_time_ - first_progress_time_;
   if (first_progress_ == 0 || observed < kSecond ||
       status_.progress() <= first_progress_)
@@ -129,18 +136,6 @@ void RunMonitor::fail_attempt(std::string message, NodeIndex suspected_node) {
   if (status_.has_failure()) return;
   status_.mutable_failure()->set_message(std::move(message));
   status_.mutable_failure()->set_suspected_node(suspected_node);
-}
-
-void poll_backup_run(std::unique_ptr<RunMonitor>& run,
-                     std::unique_ptr<RunMonitor>& backup) {
-  if (backup == nullptr) return;
-  if (backup->get_status().has_failure() || run->get_status().has_result()) {
-    backup.reset();
-  } else if (backup->has_outcome() || run->has_outcome()) {
-    run = std::move(backup);
-  } else {
-    backup->tick();
-  }
 }
 
 }  // namespace twinwarp

@@ -12,7 +12,8 @@
 namespace twinwarp {
 
 // The scheduler's side of one attempt at a run. It starts the run, renews its
-// lease and detects its failure. Destruction aborts the run.
+// lease and detects its failure. Destruction aborts the run, unless the next
+// scheduler can recover it.
 class RunMonitor {
  public:
   // The attempt fails if the run makes no progress for `stall_timeout`.
@@ -37,7 +38,8 @@ class RunMonitor {
     return context_.get_monotonic_time() - start_time_;
   }
 
-  // Extrapolates the progress, once it has been observed for a second.
+  // Extrapolates the progress, or a stall of a run on one node, once that has
+  // lasted a second.
   std::optional<Duration> estimate_remaining_duration() const;
 
   // A result becomes a failure if a node of the run fails later.
@@ -54,7 +56,7 @@ class RunMonitor {
   void check_members();
   void fail_attempt(std::string message, NodeIndex suspected_node);
 
-  const ScenarioContext& context_;
+  ScenarioContext& context_;
   const pb::RunSpecification specification_;
   const std::vector<NodeIndex> nodes_;
   const std::uint64_t run_id_;
@@ -71,10 +73,5 @@ class RunMonitor {
   pb::RunStatus status_;
   Lifetime lifetime_;
 };
-
-// Advances `backup`, a second attempt at `run`, unless it is null. It replaces
-// `run` if it ends first or `run` fails, and is dropped if it fails.
-void poll_backup_run(std::unique_ptr<RunMonitor>& run,
-                     std::unique_ptr<RunMonitor>& backup);
 
 }  // namespace twinwarp

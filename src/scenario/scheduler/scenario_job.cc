@@ -54,7 +54,8 @@ ScenarioJob::ScenarioJob(ScenarioContext& context, BaselineDirectory& baselines,
                          BaselineMode baseline_mode)
     : context_(context),
       baselines_(baselines),
-      baseline_plan_(baselines, request, baseline_mode),
+      baseline_plan_(baselines, request, baseline_mode,
+                     estimate_run_duration(context, request.horizon())),
       start_time_(context.get_monotonic_time()),
       stall_timeout_(kInitialStallTimeout),
       needed_run_end_(count_initial_replications(request) *
@@ -64,6 +65,7 @@ ScenarioJob::ScenarioJob(ScenarioContext& context, BaselineDirectory& baselines,
   }
   *record_.mutable_request() = std::move(request);
   collector_ = std::make_shared<ResultCollector>(record_);
+  context_.is_dispatch_due = true;
 }
 
 ScenarioJob::~ScenarioJob() {
@@ -118,10 +120,14 @@ void ScenarioJob::recover_results(const ResultLocations& locations,
 
 void ScenarioJob::fetch_cached_results() {
   std::size_t fetch_count = 0;
-  for (const auto& [index, node] : cached_runs_) {
-    if (pending_runs_.contains(index) && is_in_window(index))
-      launch_run(index, {node}, specify_run(get_request(), index));
-    if (runs_.contains(index) && ++fetch_count == kMaxResultFetchCount) return;
+  for (const auto& [index, location] : cached_runs_) {
+    if (!location.is_running && fetch_count == kMaxResultFetchCount) continue;
+    if (pending_runs_.contains(index) && is_in_window(index)) {
+      pb::RunSpecification specification = specify_run(get_request(), index);
+      specification.set_recovers_result(true);
+      launch_run(index, {location.node}, std::move(specification));
+    }
+    if (!location.is_running && runs_.contains(index)) ++fetch_count;
   }
 }
 
@@ -137,34 +143,27 @@ std::vector<NodeIndex> ScenarioJob::tick() {
     retained_run_->tick();
     if (retained_run_->get_status().has_failure()) retained_run_.reset();
   }
-  for (auto& [index, backup] : backup_runs_)
-    poll_backup_run(runs_.at(index), backup);
   std::vector<NodeIndex> suspected_nodes;
   for (auto next = runs_.begin(); next != runs_.end();) {
     const auto entry = next++;
-    const pb::RunStatus& status = entry->second->get_status();
-    if (entry->second->has_outcome()) {
-      baselines_.update_copies(*entry->second);
-      cached_runs_.erase(entry->first);
-      backup_runs_.erase(entry->first);
-    }
-    if (status.has_result()) {
-      complete_run(entry->first, std::move(entry->second));
-      runs_.erase(entry);
-    } else if (status.failure().is_permanent()) {
-      if (!raise_worker_count(entry->first, *entry->second)) {
-        fail_job(status.failure().cause(), status.failure().message());
-        break;
-      }
-      retry_run(entry->first, status.failure());
-      runs_.erase(entry);
-    } else if (status.has_failure()) {
-      suspected_nodes.push_back(status.failure().suspected_node());
-      retry_run(entry->first, status.failure());
-      const auto failed = runs_.extract(entry);
-      delay_after_losses(failed.key(), *failed.mapped());
+    if (!entry->second.poll_outcome()) continue;
+    const std::uint32_t index = entry->first;
+    std::unique_ptr<RunMonitor> run = std::move(entry->second).take_run();
+    runs_.erase(entry);
+    cached_runs_.erase(index);
+    baselines_.update_copies(*run);
+    const pb::RunFailure& failure = run->get_status().failure();
+    if (run->get_status().has_result()) {
+      complete_run(index, std::move(run));
+    } else if (!failure.is_permanent()) {
+      suspected_nodes.push_back(failure.suspected_node());
+      retry_run(index, failure);
+      delay_after_losses(index, *run);
+    } else if (raise_worker_count(index, *run)) {
+      retry_run(index, failure);
     } else {
-      entry->second->tick();
+      fail_job(failure.cause(), failure.message());
+      break;
     }
   }
   if (!is_finished()) {
@@ -232,6 +231,53 @@ ScenarioJob::StartOutcome ScenarioJob::start_planned_run(NodePool& pool,
   return StartOutcome::kWaiting;
 }
 
+bool ScenarioJob::lacks_first_replications() const {
+  const std::uint32_t stride = count_runs_per_replication(get_request());
+  if (get_request().has_precision()) {
+    return !pending_runs_.empty() &&
+           *pending_runs_.begin() < kFirstReplicationCount * stride;
+  }
+  std::set<std::uint32_t> pending_replications;
+  for (const std::uint32_t index : pending_runs_)
+    pending_replications.insert(index / stride);
+  return get_request().replication_count() - pending_replications.size() <
+         kFirstReplicationCount;
+}
+
+ScenarioJob::StartOutcome ScenarioJob::start_early_run(
+    NodePool& pool, const NodePool& early_pool) {
+  if (!baseline_plan_.is_narrow()) {
+    return start_planned_run(pool, /*has_spare_nodes=*/true) ==
+                   StartOutcome::kStarted
+               ? StartOutcome::kStarted
+               : StartOutcome::kWaiting;
+  }
+  const std::vector<NodeIndex> nodes = early_pool.list_idle_nodes();
+  const std::uint32_t end =
+      get_request().has_precision()
+          ? kFirstReplicationCount * count_runs_per_replication(get_request())
+          : count_runs(get_request());
+  for (const std::uint32_t index : pending_runs_) {
+    if (index >= end || !is_in_window(index)) break;
+    if (cached_runs_.contains(index) || raised_worker_counts_.contains(index))
+      continue;
+    if (const auto step = baseline_plan_.find_differential_step(index, nodes)) {
+      launch_step(index, *step, pool);
+      return StartOutcome::kStarted;
+    }
+  }
+  return StartOutcome::kWaiting;
+}
+
+pb::RunPriority ScenarioJob::choose_priority(
+    const pb::RunSpecification& specification) const {
+  if (!is_replicated() || specification.nodes_size() > 1) return pb::URGENT_RUN;
+  return specification.has_baseline_use() && baseline_plan_.is_narrow() &&
+                 has_changes(get_request()) && lacks_first_replications()
+             ? pb::EARLY_RUN
+             : pb::BACKGROUND_RUN;
+}
+
 void ScenarioJob::launch_step(std::uint32_t run_index,
                               const BaselinePlan::Step& step, NodePool& pool) {
   pool.add_run({step.node}, /*is_long=*/false);
@@ -282,28 +328,31 @@ void ScenarioJob::start_run(const std::vector<NodeIndex>& nodes,
 void ScenarioJob::launch_run(std::uint32_t run_index,
                              const std::vector<NodeIndex>& nodes,
                              pb::RunSpecification specification) {
-  pending_runs_.erase(run_index);
   context_.run_costs.assign_workers(nodes, context_.get_monotonic_time(),
                                     specification);
-  specification.set_is_background(is_replicated() && nodes.size() == 1);
-  if (specification.is_background())
+  specification.set_priority(choose_priority(specification));
+  pending_runs_.erase(run_index);
+  // The checkpoints of a forecast are of no use to another scheduler.
+  if (specification.checkpoint_stride() == 0)
     specification.set_result_key(get_result_key(run_index));
-  (runs_.contains(run_index) ? backup_runs_ : runs_)[run_index] =
-      std::make_unique<RunMonitor>(context_, std::move(specification),
-                                   stall_timeout_);
+  auto run = std::make_unique<RunMonitor>(context_, std::move(specification),
+                                          stall_timeout_);
+  if (const auto attempts = runs_.find(run_index); attempts != runs_.end())
+    return attempts->second.add_backup(std::move(run));
+  runs_.emplace(run_index, std::move(run));
 }
 
 void ScenarioJob::start_backup_runs(NodePool& pool) {
   std::multimap<Duration, std::uint32_t, std::greater<>> slow_runs;
-  for (const auto& [index, run] : runs_) {
-    const std::optional<Duration> remaining =
-        run->estimate_remaining_duration();
-    if (!remaining || backup_runs_.contains(index) ||
+  for (const auto& [index, attempts] : runs_) {
+    const RunMonitor& run = attempts.get_run();
+    const std::optional<Duration> remaining = run.estimate_remaining_duration();
+    if (!remaining || attempts.has_had_backup() ||
         raised_worker_counts_.contains(index))
       continue;
     const bool is_slow =
         stragglers_.get_median_duration() == 0
-            ? !run->get_status().is_differential() && baseline_plan_.is_narrow()
+            ? !run.get_status().is_differential() && baseline_plan_.is_narrow()
             : stragglers_.is_straggler(remaining);
     const auto step = is_slow ? baseline_plan_.find_differential_step(
                                     index, pool.list_idle_nodes())
@@ -361,8 +410,7 @@ void ScenarioJob::extend_cancellation_deadline() {
 void ScenarioJob::abort_runs_from(std::uint32_t first_run_index) {
   pending_runs_.erase(pending_runs_.lower_bound(first_run_index),
                       pending_runs_.end());
-  for (auto* runs : {&runs_, &backup_runs_})
-    runs->erase(runs->lower_bound(first_run_index), runs->end());
+  runs_.erase(runs_.lower_bound(first_run_index), runs_.end());
 }
 
 void ScenarioJob::fail_job(pb::FailureCause cause, std::string error) {
@@ -386,20 +434,19 @@ void ScenarioJob::finish_job(pb::ScenarioRecord::State state,
 }
 
 void ScenarioJob::add_runs_to_pool(NodePool& pool,
-                                   bool includes_background) const {
-  for (const auto* runs : {&runs_, &backup_runs_}) {
-    for (const auto& [index, run] : *runs) {
-      if (run != nullptr &&
-          (includes_background || !run->get_specification().is_background())) {
+                                   pb::RunPriority priority) const {
+  for (const auto& [index, attempts] : runs_) {
+    for (const RunMonitor* const run : attempts.list_runs()) {
+      if (run->get_specification().priority() <= priority)
         pool.add_run(run->get_nodes(), run->get_age() >= kLongRunAge);
-      }
     }
   }
 }
 
 std::size_t ScenarioJob::count_busy_workers() const {
   std::size_t count = 0;
-  for (const auto& [index, run] : runs_) count += run->get_nodes().size();
+  for (const auto& [index, attempts] : runs_)
+    count += attempts.get_run().get_nodes().size();
   return count;
 }
 
@@ -601,6 +648,7 @@ void ScenarioJob::aggregate_replications(
 
 void ScenarioJob::complete_aggregation(ResultCollector::Update& update) {
   is_aggregating_ = false;
+  context_.is_dispatch_due = true;
   for (const pb::RunProfile& profile : update.profiles) {
     context_.run_costs.record_run(profile, context_.get_monotonic_time());
   }
@@ -638,8 +686,8 @@ void ScenarioJob::complete_aggregation(ResultCollector::Update& update) {
 void ScenarioJob::update_progress() {
   const std::uint32_t run_count = count_runs(get_request());
   auto completed = static_cast<double>(run_count - count_incomplete_runs());
-  for (const auto& [index, run] : runs_)
-    completed += run->get_status().progress();
+  for (const auto& [index, attempts] : runs_)
+    completed += attempts.get_run().get_status().progress();
   // A restart does not move it back.
   record_.set_progress(std::max(record_.progress(), completed / run_count));
 }

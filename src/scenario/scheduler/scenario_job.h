@@ -12,7 +12,7 @@
 #include "scenario/baseline/baseline_plan.h"
 #include "scenario/baseline/cache_inventory.h"
 #include "scenario/scheduler/node_pool.h"
-#include "scenario/scheduler/run_monitor.h"
+#include "scenario/scheduler/run_attempts.h"
 #include "scenario/statistics/result_collector.h"
 
 namespace twinwarp {
@@ -37,7 +37,8 @@ class ScenarioJob {
   const std::optional<pb::ScenarioRequest>& get_repetition() const {
     return repetition_;
   }
-  // Takes the results that nodes have cached instead of computing them again.
+  // Takes the results that nodes have cached or are computing for an earlier
+  // scheduler.
   // See pb::ScenarioRecord for `reported_replication_end`.
   void recover_results(const ResultLocations& locations,
                        std::uint32_t reported_replication_end);
@@ -60,6 +61,12 @@ class ScenarioJob {
   // Starts the first run or recording that the baseline plan can place on an
   // idle node of `pool`. After kNeedsNodes, the caller may call start_run.
   StartOutcome start_planned_run(NodePool& pool, bool has_spare_nodes);
+  // Whether fewer than kFirstReplicationCount have started.
+  bool lacks_first_replications() const;
+  // Starts a run that start_planned_run keeps waiting for a busy node. A narrow
+  // change suspends a run of `early_pool`, and a wide one does without the
+  // baseline.
+  StartOutcome start_early_run(NodePool& pool, const NodePool& early_pool);
   // For the run that start_run would start.
   absl::StatusOr<WorkerRange> get_next_worker_range(const NodePool& pool) const;
   bool has_outgrown_memory() const {
@@ -80,7 +87,8 @@ class ScenarioJob {
   void cancel_job();
   void fail_job(pb::FailureCause cause, std::string error);
 
-  void add_runs_to_pool(NodePool& pool, bool includes_background = true) const;
+  // See RunProducer.
+  void add_runs_to_pool(NodePool& pool, pb::RunPriority priority) const;
   std::size_t count_busy_workers() const;
   // Whether the next run belongs to the first replication.
   bool is_first_replication_next() const;
@@ -116,6 +124,8 @@ class ScenarioJob {
                   pb::RunSpecification specification);
   void launch_step(std::uint32_t run_index, const BaselinePlan::Step& step,
                    NodePool& pool);
+  pb::RunPriority choose_priority(
+      const pb::RunSpecification& specification) const;
   void start_full_backup_run(std::uint32_t run_index,
                              Duration remaining_duration,
                              std::size_t worker_count, NodePool& pool);
@@ -150,12 +160,10 @@ class ScenarioJob {
   std::optional<pb::ScenarioRequest> repetition_;
   // By the index of the run.
   std::set<std::uint32_t> pending_runs_;
-  std::map<std::uint32_t, std::unique_ptr<RunMonitor>> runs_;
-  // Each of these also has an attempt in runs_. Null after a failure.
-  std::map<std::uint32_t, std::unique_ptr<RunMonitor>> backup_runs_;
+  std::map<std::uint32_t, RunAttempts> runs_;
   std::map<std::uint32_t, SharedResult> results_;
-  // The node of each cached result, until the attempt to fetch it has ended.
-  std::map<std::uint32_t, NodeIndex> cached_runs_;
+  // The runs of an earlier scheduler, until the attempt to fetch one has ended.
+  std::map<std::uint32_t, ResultLocation> cached_runs_;
   // An earlier scheduler may have reported the runs before this index.
   std::uint32_t recovered_run_end_ = 0;
   // Set by cancel_job: when the recovery of those runs is abandoned.

@@ -32,10 +32,16 @@ Scheduler::Scheduler(ScenarioContext& context, ReplicatedStore& store,
       baselines_(context),
       live_changes_(context),
       fork_time_selector_(context, baselines_, live_changes_),
-      ensemble_(context, baselines_),
-      forecaster_(context, baselines_, live_changes_, forecast_horizon),
-      forecast_record_(context, store, finalizer_, forecast_horizon),
-      dispatcher_(context, baselines_, ensemble_, forecaster_) {}
+      ensemble_(context, baselines_, live_changes_, forecast_horizon),
+      forecaster_(context, baselines_, live_changes_, forecast_ensemble_,
+                  dispatcher_.get_pool_builder(), forecast_horizon),
+      forecast_record_(context, store, finalizer_, forecast_horizon) {
+  for (RunProducer* const producer : std::initializer_list<RunProducer*>{
+           &forecaster_, &calibrator_, &baselines_, &queue_, &ensemble_,
+           &forecast_ensemble_}) {
+    dispatcher_.add_producer(*producer);
+  }
+}
 
 void Scheduler::tick() {
   detect_interruption();
@@ -51,20 +57,17 @@ void Scheduler::tick() {
   if (!is_synchronized() ||
       finalizer_.get_epoch() != context_.twin.get_configuration().epoch())
     synchronize_store();
-  dispatcher_.suspect_nodes(forecaster_.tick());
-  dispatcher_.suspect_nodes(baselines_.tick());
+  dispatcher_.tick_producers();
   fork_time_selector_.tick();
-  ensemble_.tick(live_changes_.get_last_change_time());
   for (auto next = entries_.begin(); next != entries_.end();) {
     auto& [id, entry] = *next++;
-    dispatcher_.suspect_nodes(entry.job->tick());
     if (const auto request = entry.job->get_repetition())
       repeat_job(entry, *request);
     if (entry.is_tentative) continue;
     save_progress(entry);
     if (entry.job->is_finished()) write_final_record(id, entry);
   }
-  dispatcher_.tick();
+  dispatcher_.start_runs();
 }
 
 absl::Status Scheduler::prepare_request() {
@@ -140,8 +143,8 @@ void Scheduler::handle_request(const pb::ScenarioRequest& request,
                                Callback<pb::ScenarioRequest> reply) {
   if (absl::Status status = context_.check_revision(request); !status.ok())
     return reply(std::move(status));
-  fork_time_selector_.select_fork_time(
-      request, dispatcher_.choose_mode(request), std::move(reply));
+  fork_time_selector_.select_fork_time(request, queue_.choose_mode(request),
+                                       std::move(reply));
 }
 
 void Scheduler::submit_scenario(const pb::ScenarioRequest& request,
@@ -180,7 +183,7 @@ void Scheduler::propose_submission(const pb::ScenarioRequest& request,
         const auto entry = entries_.find(request.id());
         if (entry != entries_.end() &&
             std::exchange(entry->second.is_tentative, false) && !status.ok()) {
-          dispatcher_.remove_job(request.id());
+          queue_.remove_job(request.id());
           entries_.erase(entry);
         }
         if (!status.ok()) return done(status);
@@ -234,7 +237,7 @@ absl::Status Scheduler::check_capacity(
         "unfinished; cancel one or retry later",
         request.planner(), kMaxQueueLengthPerPlanner));
   }
-  return dispatcher_.check_memory(request);
+  return queue_.check_memory(request);
 }
 
 void Scheduler::read_scenario(const pb::ScenarioRead& read,
@@ -349,7 +352,7 @@ void Scheduler::drop_superseded_entries() {
   std::erase_if(entries_, [this](const auto& entry) {
     const bool is_superseded =
         !entry.second.job->is_finished() && store_.is_finished(entry.first);
-    if (is_superseded) dispatcher_.remove_job(entry.first);
+    if (is_superseded) queue_.remove_job(entry.first);
     return is_superseded;
   });
 }
@@ -429,7 +432,7 @@ void Scheduler::adopt_record(pb::ScenarioRecord record) {
 Scheduler::Entry& Scheduler::add_entry(const pb::ScenarioRecord& record) {
   const pb::ScenarioRequest& request = record.request();
   if (entries_.contains(request.id())) return entries_.at(request.id());
-  const BaselineMode mode = dispatcher_.choose_mode(request);
+  const BaselineMode mode = queue_.choose_mode(request);
   ensemble_.record_demand(request, mode == BaselineMode::kRecorded);
   context_.scheduled_ids.insert(request.id());
   Entry& entry = entries_[request.id()];
@@ -440,17 +443,17 @@ Scheduler::Entry& Scheduler::add_entry(const pb::ScenarioRecord& record) {
                              record.reported_replication_end());
   entry.reported_replication_end = record.reported_replication_end();
   entry.save_time = context_.get_monotonic_time();
-  dispatcher_.add_job(*entry.job);
+  queue_.add_job(*entry.job);
   return entry;
 }
 
 void Scheduler::repeat_job(Entry& entry, const pb::ScenarioRequest& request) {
-  dispatcher_.remove_job(request.id());
+  queue_.remove_job(request.id());
   auto job = std::make_unique<ScenarioJob>(context_, baselines_, request,
-                                           dispatcher_.choose_mode(request));
+                                           queue_.choose_mode(request));
   job->inherit_result(*entry.job);
   entry.job = std::move(job);
-  dispatcher_.add_job(*entry.job);
+  queue_.add_job(*entry.job);
 }
 
 // A failed write only makes another scheduler repeat some replications.
@@ -484,7 +487,7 @@ void Scheduler::write_final_record(const std::string& id, Entry& entry) {
         for (const Callback<pb::ScenarioRecord>& done : entry.cancellations) {
           done(chosen);
         }
-        dispatcher_.remove_job(id);
+        queue_.remove_job(id);
         entries_.erase(id);
       };
   finalizer_.finalize_record(

@@ -12,10 +12,11 @@
 #include "scenario/baseline/ensemble.h"
 #include "scenario/forecast/forecast_record.h"
 #include "scenario/forecast/forecaster.h"
+#include "scenario/scheduler/calibrator.h"
 #include "scenario/scheduler/fork_time_selector.h"
 #include "scenario/scheduler/request_reservations.h"
 #include "scenario/scheduler/run_dispatcher.h"
-#include "scenario/scheduler/scenario_job.h"
+#include "scenario/scheduler/scenario_queue.h"
 #include "scenario/store/record_finalizer.h"
 
 namespace twinwarp {
@@ -113,14 +114,17 @@ class Scheduler {
                      }};
   RecordFinalizer finalizer_{store_};
   RequestReservations reservations_;
+  RunDispatcher dispatcher_{context_};
   BaselineDirectory baselines_;
   CacheInventory inventory_{context_, baselines_};
   LiveChangeMonitor live_changes_;
   ForkTimeSelector fork_time_selector_;
   Ensemble ensemble_;
+  ForecastEnsemble forecast_ensemble_{context_, baselines_};
   Forecaster forecaster_;
   ForecastRecord forecast_record_;
-  RunDispatcher dispatcher_;
+  ScenarioQueue queue_{context_, baselines_, dispatcher_.get_pool_builder()};
+  Calibrator calibrator_{context_, queue_};
   std::map<std::string, Entry> entries_;
   // When the last successful synchronization started.
   Time last_synchronization_time_ = kMinTime;

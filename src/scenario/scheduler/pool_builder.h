@@ -1,0 +1,43 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "scenario/context.h"
+#include "scenario/scheduler/run_producer.h"
+
+namespace twinwarp {
+
+// A scenario with one replication, or the forecast, may take one in this many
+// threads from runs of a lower priority.
+inline constexpr std::size_t kPreemptedThreadDivisor = 3;
+
+// Creates a NodePool from the cluster's members and the producers' runs.
+class PoolBuilder {
+ public:
+  // Keeps both references.
+  PoolBuilder(const ScenarioContext& context,
+              const std::vector<RunProducer*>& producers)
+      : context_(context), producers_(producers) {}
+
+  // Keeps new runs off `node` for some seconds.
+  void suspect_node(NodeIndex node);
+
+  // Has all worker nodes, and no run.
+  NodePool create_empty_pool() const { return create_pool({}); }
+  // Omits the suspected nodes, and the runs that one with `priority` suspends.
+  NodePool create_loaded_pool(pb::RunPriority priority) const;
+  // For an urgent run on about `thread_count` threads.
+  NodePool create_preemption_pool(std::size_t thread_count) const;
+
+ private:
+  using SuspicionEndTimes = std::map<NodeIndex, Time>;
+
+  NodePool create_pool(const SuspicionEndTimes& suspicions) const;
+
+  const ScenarioContext& context_;
+  const std::vector<RunProducer*>& producers_;
+  SuspicionEndTimes suspicion_end_times_;
+};
+
+}  // namespace twinwarp
