@@ -307,9 +307,15 @@ absl::Status wait_for_commit_advance(HttpClient& client, Duration timeout) {
                   cluster_status->at("warnings").dump()));
 }
 
-absl::Status wait_for_full_redundancy(HttpClient& client, Duration timeout) {
-  return wait_until_stable([&] { return check_full_redundancy(client); },
-                           timeout);
+absl::Status wait_for_full_redundancy(HttpClient& client, Duration timeout,
+                                      const std::function<bool()>& is_waived) {
+  return wait_until_stable(
+      [&] {
+        const absl::Status status = check_full_redundancy(client);
+        return !status.ok() && is_waived && is_waived() ? absl::OkStatus()
+                                                        : status;
+      },
+      timeout);
 }
 
 absl::StatusOr<nlohmann::json> change_cluster_settings(

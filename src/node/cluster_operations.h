@@ -41,7 +41,10 @@ absl::Status wait_for_commit_advance(HttpClient& client, Duration timeout);
 
 // Waits until one more node may be stopped: only drained nodes are down,
 // every control node votes, and all history has its copies.
-absl::Status wait_for_full_redundancy(HttpClient& client, Duration timeout);
+// A result of true from `is_waived` also ends the wait.
+absl::Status wait_for_full_redundancy(
+    HttpClient& client, Duration timeout,
+    const std::function<bool()>& is_waived = {});
 
 // Drains `node` and waits until it holds no LP, or lets it take LPs again.
 absl::Status set_node_drained(HttpClient& client, NodeIndex node,

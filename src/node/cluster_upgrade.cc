@@ -35,7 +35,11 @@ class ClusterUpgrade {
           "no node was changed: {}", std::string(program.status().message())));
     }
     HttpClient client(options_);
-    TWINWARP_RETURN_IF_ERROR(wait_for_full_redundancy(client, timeout_));
+    // A node that has restarted with the installed program may be refused until
+    // the switch.
+    TWINWARP_RETURN_IF_ERROR(wait_for_full_redundancy(client, timeout_, [&] {
+      return lacks_redundancy_ = !find_upgraded_nodes().empty();
+    }));
     spdlog::info("switching to {}", program->dump());
     TWINWARP_RETURN_IF_ERROR(
         retry_until_available([this] { return advance_switch(); }, timeout_));
@@ -72,8 +76,26 @@ class ClusterUpgrade {
     return answers;
   }
 
+  std::set<NodeIndex> find_upgraded_nodes() const {
+    std::set<NodeIndex> nodes;
+    for (const auto& [node, state] :
+         send_to_all_nodes("GET", kUpgradeRequestTimeout)) {
+      if (state.ok() && state->at("runs_installed_program")) nodes.insert(node);
+    }
+    return nodes;
+  }
+
   absl::StatusOr<json> check_programs() const {
-    const NodeAnswers programs = send_to_all_nodes("PUT", timeout_);
+    NodeAnswers programs = send_to_all_nodes("PUT", timeout_);
+    const std::set<NodeIndex> upgraded_nodes = find_upgraded_nodes();
+    if (upgraded_nodes.size() == urls_.size()) {
+      return absl::FailedPreconditionError(
+          "every node already runs the program that is installed at its path");
+    }
+    // One that has started with an empty disk lacks the plant for a check.
+    for (const NodeIndex node : upgraded_nodes) {
+      if (!programs.at(node).ok()) programs.erase(node);
+    }
     const auto& [first_node, first_program] = *programs.begin();
     for (const auto& [node, program] : programs) {
       if (!program.ok()) {
@@ -85,14 +107,6 @@ class ClusterUpgrade {
             fmt::format("node {} has installed {}, and node {} {}", first_node,
                         first_program->dump(), node, program->dump()));
       }
-    }
-    const NodeAnswers states = send_to_all_nodes("GET", timeout_);
-    if (std::ranges::all_of(states, [](const auto& entry) {
-          return entry.second.ok() &&
-                 entry.second->at("runs_installed_program");
-        })) {
-      return absl::FailedPreconditionError(
-          "every node already runs the program that is installed at its path");
     }
     return first_program;
   }
@@ -137,7 +151,8 @@ class ClusterUpgrade {
     const Time now = SystemClock().get_monotonic_time();
     if (nodes != awaited_nodes_) absence_time_ = now;
     awaited_nodes_ = nodes;
-    if (nodes.empty() || now < absence_time_ + kAbsenceTimeout ||
+    if (lacks_redundancy_ || nodes.empty() ||
+        now < absence_time_ + kAbsenceTimeout ||
         urls_.size() - switched_count > kMaxFaultCount) {
       return absl::OkStatus();
     }
@@ -153,6 +168,7 @@ class ClusterUpgrade {
   const std::string target_ =
       fmt::format("/v1/node/upgrade?id={}", generate_random_id());
   std::map<NodeIndex, std::string> urls_;
+  bool lacks_redundancy_ = false;
   // Absent and awaited since the monotonic absence_time_.
   std::vector<NodeIndex> awaited_nodes_;
   Time absence_time_ = 0;

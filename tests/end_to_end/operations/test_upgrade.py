@@ -110,3 +110,16 @@ def test_machine_that_fails_in_the_switch_needs_no_operator(installation):
     installation.cluster.wait_for_commit(time.time_ns())
     installation.start_node(3)
     installation.verify_history()
+
+
+def test_nodes_may_restart_before_the_command(installation):
+    installation.install_program()
+    for node in (1, 3):
+        installation.cluster.kill_node(node)
+    installation.cluster.erase_node_disk(1)
+    for node in (1, 3):
+        installation.start_node(node)
+    result = installation.run_upgrade()
+    assert result.returncode == 0, result.stderr
+    assert installation.list_upgraded_nodes() == [0, 1, 2, 3, 4]
+    installation.verify_history()
