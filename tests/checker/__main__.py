@@ -71,7 +71,7 @@ def record_run(
 
 def record_and_check(options: argparse.Namespace) -> dict[str, Any]:
     needs_devices = options.upgrade_from or (
-        set(options.faults) - PROCESS_FAULTS.keys() - STALL_FAULTS.keys()
+        set(options.faults) - {*PROCESS_FAULTS, *STALL_FAULTS, "upgrade"}
     )
     disk_size_bytes = _DISK_SIZE_BYTES if needs_devices else None
     with open_deployment(options, disk_size_bytes) as deployment:

@@ -10,8 +10,9 @@ from harness.compound_faults import COMPOUND_FAULTS, wait_for_progress
 from harness.faults import FAULTS, WHOLE_CLUSTER_FAULTS, select_victims, select_zone
 from harness.faulty_cluster import FaultyCluster
 from harness.stall_faults import STALL_FAULTS
+from harness.upgrade_fault import upgrade_nodes
 
-ALL_FAULTS = FAULTS | COMPOUND_FAULTS | STALL_FAULTS
+ALL_FAULTS = FAULTS | COMPOUND_FAULTS | STALL_FAULTS | {"upgrade": upgrade_nodes}
 # G10 and N1: commit must resume while these last, on two nodes or a whole zone.
 _OUTAGE_FAULTS = {"kill", "pause", "wipe", "old-disk", "damage", "partition"}
 
