@@ -128,7 +128,7 @@ void GateSources::send_bindings(const std::set<SensorIndex>& sensors,
                                 Lane lane) const {
   std::map<NodeIndex, pb::GateBindings> messages;
   for (const SensorIndex sensor : sensors) {
-    for (const NodeIndex node : get_replicas(
+    for (const NodeIndex node : list_log_members(
              view_.configuration, context_.model.get_sensor_lp(sensor))) {
       if (node != context_.get_index())
         *messages[node].add_entries() = bindings_.at(sensor).entry;

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <optional>
 
-#include "history/history_unpacker.h"
 #include "history/segment_codec.h"
 #include "replication/replication.pb.h"
 #include "rpc/message_codec.h"
@@ -46,14 +45,13 @@ std::vector<Entry> list_entries(const EntryLog<Entry>& log) {
 
 bool are_segments_equal(std::string_view left_bytes,
                         std::string_view right_bytes) {
-  absl::StatusOr<Segment> left = decode_segment(left_bytes);
-  absl::StatusOr<Segment> right = decode_segment(right_bytes);
+  const absl::StatusOr<Segment> left = decode_segment(left_bytes);
+  const absl::StatusOr<Segment> right = decode_segment(right_bytes);
   if (!left.ok() || !right.ok()) return false;
-  unpack_remainder(*left);
-  unpack_remainder(*right);
   return compute_digest(left->checkpoint.snapshot) ==
              compute_digest(right->checkpoint.snapshot) &&
          left->checkpoint.last_readings == right->checkpoint.last_readings &&
+         left->packed_history == right->packed_history &&
          std::ranges::equal(left->readings, right->readings) &&
          list_entries(left->changes) == list_entries(right->changes) &&
          list_entries(left->events) == list_entries(right->events);
