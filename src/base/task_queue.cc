@@ -16,6 +16,8 @@ Time TaskQueue::get_running_time() {
         {last_sample_,
          sample - suspended_duration_ + std::min(gap, kMaxDrainDuration)});
   }
+  constexpr Duration kMaxObservedGap = 25 * kMillisecond;
+  observed_time_ += std::min(sample - last_sample_, kMaxObservedGap);
   last_sample_ = sample;
   const Time running_time = sample - suspended_duration_;
   while (!suspensions_.empty() &&

@@ -33,6 +33,12 @@ class TaskQueue {
   // Monotonic time without the intervals in which this process was suspended.
   // Timeouts use it, so that a node that resumes does not blame its peers.
   Time get_running_time();
+  // Advances only while this process gets the CPU often enough to read its
+  // sockets. It measures silences that are shorter than a suspension.
+  Time get_observed_time() {
+    get_running_time();
+    return observed_time_;
+  }
   // How long input that is handled now may have waited in a socket because this
   // process was suspended.
   Duration get_max_input_age();
@@ -64,6 +70,7 @@ class TaskQueue {
   const Clock& clock_;
   std::deque<Suspension> suspensions_;
   Time last_sample_;
+  Time observed_time_ = 0;
   Duration suspended_duration_ = 0;
   std::multimap<Time, Task> timers_;
   std::array<std::deque<Task>, kWorkClassCount> queues_;

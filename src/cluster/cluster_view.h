@@ -118,8 +118,6 @@ struct ClusterView {
   Time round_time = kInfinitePast;
   // The running time of the last directive.
   Time directive_time = kInfinitePast;
-  // Readings wait for these, and no route reaches them. The epoch probes them.
-  std::set<NodeIndex> unreachable_primaries;
   // This node takes part in an activated epoch, and its peers respond.
   bool is_connected = false;
 };

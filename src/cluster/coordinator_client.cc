@@ -59,7 +59,6 @@ void CoordinatorClient::send_call(Call call) {
   call.send(target, timeout, [this, target, call](const absl::Status& status) {
     if (!absl::IsUnavailable(status)) return set_coordinator(target);
     record_failure(status);
-    routes_.check_route(target);
     if (coordinator_ == target) {
       coordinator_ = context_.voters.get_successor(target);
     }

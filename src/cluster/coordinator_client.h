@@ -3,11 +3,9 @@
 #include <deque>
 #include <functional>
 #include <string>
-#include <type_traits>
 #include <utility>
 
-#include "cluster/revision.pb.h"
-#include "cluster/route_finder.h"
+#include "cluster/node_context.h"
 
 namespace twinwarp {
 
@@ -29,12 +27,8 @@ class CoordinatorClient {
                         Callback<Reply> done) {
     const auto send = [this, request, done](NodeIndex target, Duration limit,
                                             StatusCallback on_reply) {
-      // All nodes fetch the revision of a SwitchRequest from its sender.
-      const PeerRoute route = std::is_same_v<Request, pb::SwitchRequest>
-                                  ? PeerRoute(target)
-                                  : routes_.choose_route(target);
       context_.messenger.call_peer<Reply>(
-          route, Lane::kLive, request, limit,
+          target, Lane::kLive, request, limit,
           [done, on_reply = std::move(on_reply)](absl::StatusOr<Reply> reply) {
             on_reply(reply.status());
             if (!absl::IsUnavailable(reply.status())) done(std::move(reply));
@@ -59,7 +53,6 @@ class CoordinatorClient {
   void send_call(Call call);
 
   const NodeContext& context_;
-  RouteFinder routes_{context_};
   NodeIndex coordinator_ = context_.voters.get_node(0);
   std::deque<Call> waiting_calls_;
   bool is_searching_ = false;

@@ -26,16 +26,23 @@ namespace twinwarp {
 struct NodeContext {
   NodeIndex get_index() const { return self.index(); }
   const pb::Settings& get_settings() const { return genesis.settings(); }
+  // The setting, as lengthened on busy machines.
   Duration get_failure_timeout() const {
-    return get_failure_timeout(get_index());
+    return backoff.get_timeout(get_settings().failure_timeout());
   }
-  Duration get_failure_timeout(NodeIndex peer) const {
-    return backoff.get_timeout(get_settings().failure_timeout(), get_index(),
-                               peer);
+  // The silence after which a primary or the coordinator loses that role.
+  Duration get_silence_timeout() const {
+    return get_failure_timeout() / (kDemotesSilentPrimaries ? 2 : 1);
+  }
+  // The silence after which a node loses its replicas.
+  Duration get_eviction_timeout() const {
+    const Duration timeout = get_failure_timeout();
+    if (!kDemotesSilentPrimaries) return timeout;
+    return std::max(timeout, std::min(kEvictionTimeout, 4 * timeout));
   }
   // Heartbeats also sample the clocks, so a long timeout does not slow them.
   Duration get_heartbeat_interval() const {
-    return std::min(get_failure_timeout() / 5, kMaxHeartbeatInterval);
+    return std::min(get_silence_timeout() / 5, kMaxHeartbeatInterval);
   }
   // For a call whose reply may wait for a disk or a queue.
   Duration get_call_timeout() const { return 2 * get_failure_timeout(); }

@@ -38,11 +38,6 @@ inline pb::Settings get_default_settings() {
   return settings;
 }
 
-// A coordinator whose round trips are longer hands a recovery to another node.
-inline Duration get_slow_link_round_trip_time(const pb::Settings& settings) {
-  return settings.failure_timeout() / 2;
-}
-
 // History before this time may be deleted once `commit_time` is committed.
 inline Time get_retention_floor(const pb::Settings& settings,
                                 Time commit_time) {

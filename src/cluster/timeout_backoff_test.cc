@@ -12,22 +12,27 @@ TEST(TimeoutBackoffTest, ObjectCountLengthensTimeoutUntilCommitResumes) {
   backoff.set_objects_per_node(150'000);
   Time commit_time = 0;
   for (int epoch = 0; epoch < 2; ++epoch) {
-    backoff.set_recovering(true);
-    EXPECT_EQ(backoff.get_timeout(kSetting, 0, 1), 1500 * kMillisecond);
-    backoff.set_recovering(false);
-    backoff.record_commit(++commit_time);
-    backoff.record_commit(++commit_time);
-    EXPECT_EQ(backoff.get_timeout(kSetting, 0, 1), 1500 * kMillisecond);
-    backoff.record_commit(++commit_time);
-    EXPECT_EQ(backoff.get_timeout(kSetting, 0, 1), kSetting);
+    backoff.start_epoch(commit_time, 0);
+    EXPECT_EQ(backoff.get_timeout(kSetting), 1500 * kMillisecond);
+    backoff.record_commit(commit_time, 0);
+    backoff.record_commit(++commit_time, 0);
+    EXPECT_EQ(backoff.get_timeout(kSetting), 1500 * kMillisecond);
+    backoff.record_commit(++commit_time, 0);
+    EXPECT_EQ(backoff.get_timeout(kSetting), kSetting);
   }
 }
 
-TEST(TimeoutBackoffTest, SmallObjectCountKeepsDoubledRecoveryTimeout) {
+TEST(TimeoutBackoffTest, TimeoutFollowsTheBacklogButNotAStall) {
   TimeoutBackoff backoff;
-  backoff.set_objects_per_node(10'000);
-  backoff.set_recovering(true);
-  EXPECT_EQ(backoff.get_timeout(kSetting, 0, 1), 2 * kSetting);
+  backoff.start_epoch(0, 500 * kMillisecond);
+  backoff.record_commit(0, kMinute);
+  EXPECT_EQ(backoff.get_timeout(kSetting), kSetting);
+  backoff.start_epoch(0, 2 * kSecond);
+  EXPECT_EQ(backoff.get_timeout(kSetting), kSecond);
+  backoff.record_commit(kSecond, kMinute);
+  EXPECT_EQ(backoff.get_timeout(kSetting), 4 * kSetting);
+  backoff.record_commit(kMinute, kMinute);
+  EXPECT_EQ(backoff.get_timeout(kSetting), kSetting);
 }
 
 }  // namespace

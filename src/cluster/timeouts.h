@@ -14,6 +14,15 @@ inline constexpr Duration kRequestTimeout = 2800 * kMillisecond;
 inline constexpr Duration kStatusTimeout = 1500 * kMillisecond;
 // How often a blocked coordinator attempts another epoch.
 inline constexpr Duration kBlockedRetryInterval = kSecond;
+// Off while recovery, writes and waves wait for a silent member, which is then
+// evicted at once. See journal/failure-detector.md.
+inline constexpr bool kDemotesSilentPrimaries = false;
+// The silence that evicts a node, with the default failure_timeout.
+inline constexpr Duration kEvictionTimeout = kSecond;
+// What each of many concurrent probes adds to the others, on a new connection.
+inline constexpr Duration kProbeDuration = 2 * kMillisecond;
+// A demoted node regains its primary roles after this time without silence.
+inline constexpr Duration kDemotionDuration = kMinute;
 // A silent replica or a slow disk is reported sooner, by other means.
 inline constexpr Duration kAppendTimeout = 5 * kSecond;
 // Nodes that are cut off together still reach each other, so a long absence of

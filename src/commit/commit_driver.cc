@@ -400,7 +400,6 @@ void CommitDriver::start_wave(std::optional<Time> bulk_split_time) {
   directive.set_now(clock_.get_bounded_time());
   directive.set_now_lag(clock_.get_time() - directive.now());
   directive.set_is_now_behind(clock_.is_bound_behind());
-  context_.backoff.get_delays().write_delays(wave_start_time_, directive);
   directive.set_source_version(proposer_.get_state().source_version());
   directive.set_is_history_complete(report_ &&
                                     report_->missing_segment_count() == 0);

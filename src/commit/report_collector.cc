@@ -5,7 +5,6 @@
 
 #include "base/check.h"
 #include "flow/flow_controller.h"
-#include "membership/slow_node_detector.h"
 #include "placement/placement.h"
 
 namespace twinwarp {
@@ -35,10 +34,6 @@ void merge_gvt(pb::Report& merged, const pb::Report& report) {
 }
 
 void merge_health(pb::Report& merged, const pb::Report& report) {
-  merge_load_report(report.load(), *merged.mutable_load());
-  if (report.max_delay().duration() > merged.max_delay().duration()) {
-    *merged.mutable_max_delay() = report.max_delay();
-  }
   merged.set_lost_segment_count(merged.lost_segment_count() +
                                 report.lost_segment_count());
   merged.set_missing_segment_count(merged.missing_segment_count() +

@@ -185,13 +185,13 @@ std::string Voter::describe_problem() const {
 }
 
 Duration Voter::get_leader_silence() const {
-  return context_.get_running_time() - leader_contact_time_;
+  return context_.tasks.get_observed_time() - leader_contact_time_;
 }
 
 void Voter::handle_poll(NodeIndex candidate, Reply reply) {
   const bool is_leader_lost =
       get_leader_silence() >=
-      context_.get_failure_timeout() - context_.get_heartbeat_interval();
+      context_.get_silence_timeout() - context_.get_heartbeat_interval();
   send_reply(is_voting_ && (leader_ == candidate || is_leader_lost), false,
              std::move(reply));
 }
@@ -278,14 +278,14 @@ void Voter::handle_lost_voter(const pb::LostVoterNotice& notice) {
 
 void Voter::record_leader(NodeIndex leader) {
   leader_ = leader;
-  leader_contact_time_ = context_.get_running_time();
+  leader_contact_time_ = context_.tasks.get_observed_time();
 }
 
 void Voter::abandon_leader(NodeIndex leader) {
   if (leader_ != leader) return;
   leader_contact_time_ =
-      std::min(leader_contact_time_, context_.get_running_time() -
-                                         context_.get_failure_timeout(leader));
+      std::min(leader_contact_time_, context_.tasks.get_observed_time() -
+                                         context_.get_silence_timeout());
 }
 
 void Voter::rejoin_if_superseded(const pb::Generation& generation) {
@@ -455,8 +455,8 @@ void Voter::finish_rejoin() {
   empty_peers_.clear();
   is_voting_ = true;
   // Gives a running coordinator one heartbeat to make contact.
-  leader_contact_time_ = context_.get_running_time() -
-                         context_.get_failure_timeout() +
+  leader_contact_time_ = context_.tasks.get_observed_time() -
+                         context_.get_silence_timeout() +
                          context_.get_heartbeat_interval();
   store_state(true);
   spdlog::info("node {} votes: ballot={} commit_time={}", context_.get_index(),

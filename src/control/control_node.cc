@@ -6,7 +6,6 @@
 #include <utility>
 
 #include "control/loss_declaration.h"
-#include "control/slow_link_check.h"
 #include "placement/placement.h"
 
 namespace twinwarp {
@@ -16,7 +15,6 @@ ControlNode::ControlNode(const NodeContext& context, const ClusterView& view,
     : context_(context),
       voter_(context, [&clock] { return clock.get_steady_time(); }),
       state_(context, view, clock) {
-  serve_link_checks(context);
   context.messenger.register_service<pb::BallotRequest, pb::BallotReply>(
       [this](Peer peer, pb::BallotRequest& request,
              const Callback<pb::BallotReply>& reply) {
@@ -238,21 +236,7 @@ absl::Status ControlNode::get_role_error() const {
   return absl::UnavailableError("");
 }
 
-// A recovery takes about ten round trips of its coordinator, and a slow one
-// would then run a second recovery that relieves it.
-void ControlNode::resign_if_slow() {
-  check_own_links(context_, [this] {
-    if (!coordinator_ || coordinator_->is_running()) return;
-    spdlog::warn(
-        "node {} resigns as the coordinator, because its links are slow",
-        context_.get_index());
-    coordinator_->resign_role();
-  });
-}
-
 void ControlNode::end_epoch() {
-  if (coordinator_->should_continue() && coordinator_->has_suspects())
-    resign_if_slow();
   const Time now = context_.get_running_time();
   next_election_time_ = now;
   if (!coordinator_->should_continue()) {
@@ -261,7 +245,6 @@ void ControlNode::end_epoch() {
         context_.get_heartbeat_interval() *
         (2 + context_.voters.get_rank(context_.get_index())) / 8;
     if (coordinator_->has_resigned()) {
-      state_.membership.record_resignation();
       next_election_time_ += 4 * context_.get_failure_timeout();
     }
     for (const NodeIndex voter : context_.voters) {
@@ -289,7 +272,7 @@ bool ControlNode::is_election_due() const {
   const NodeIndex rank =
       (voters.get_rank(self) + count - voters.get_rank(leader) - 1) % count;
   return voter_.get_leader_silence() >=
-         context_.get_failure_timeout(leader) +
+         context_.get_silence_timeout() +
              rank * context_.get_heartbeat_interval() / 3;
 }
 

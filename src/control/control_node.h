@@ -50,7 +50,6 @@ class ControlNode {
   void handle_declaration(const pb::DeclareLostRequest& request,
                           Callback<pb::LostNode> reply);
   absl::Status get_role_error() const;
-  void resign_if_slow();
   void end_epoch();
   bool is_election_due() const;
 

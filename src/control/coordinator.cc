@@ -16,6 +16,7 @@
 #include "membership/active_epochs.h"
 #include "membership/disk_replacement.h"
 #include "placement/placement.h"
+#include "placement/primary_selection.h"
 #include "placement/zones.h"
 #include "sources/hold_registrar.h"
 
@@ -65,6 +66,7 @@ void Coordinator::tick() {
   proposer_.tick();
   if (!is_elected() || has_ended()) return;
   if (machine_.get_phase() == Phase::kCheckingHealth) return check_health();
+  membership_.probe_suspects();
   if (switcher_ && switcher_->needs_new_epoch()) return machine_.end_epoch();
   // An epoch outlasts a pause of all nodes, but only a new one records
   // downtime.
@@ -75,7 +77,7 @@ void Coordinator::tick() {
   }
   if (const Time now = context_.get_running_time();
       now >= next_supervision_time_ ||
-      membership_.has_suspects(configuration_.epoch())) {
+      membership_.has_suspects(configuration_)) {
     next_supervision_time_ = now + kSupervisionInterval;
     supervise_epoch();
   }
@@ -86,7 +88,7 @@ bool Coordinator::has_urgent_step() const {
   if (!is_elected() || has_ended()) return has_ended();
   return machine_.get_phase() == Phase::kCheckingHealth
              ? membership_.is_health_check_finished()
-             : membership_.has_suspects(configuration_.epoch());
+             : membership_.has_suspects(configuration_);
 }
 
 pb::CommitPoint Coordinator::get_commit_point() const {
@@ -119,7 +121,7 @@ bool Coordinator::may_evicted_node_acknowledge(
          std::ranges::any_of(configuration_.members(), [&](const auto& member) {
            return member.state() == pb::Member::EVICTED &&
                   elapsed < get_hold_cache_timeout(context_.get_settings()) +
-                                context_.get_failure_timeout(member.index());
+                                context_.get_failure_timeout();
          });
 }
 
@@ -340,16 +342,6 @@ void Coordinator::handle_update(pb::NodeUpdate& update) {
 }
 
 void Coordinator::handle_report(const pb::Report& report) {
-  pb::Delay delay = report.max_delay();
-  // A longer one is a failure, which would keep the timeout above its length.
-  if (delay.duration() <= 3 * context_.get_settings().failure_timeout()) {
-    delay.set_duration(
-        std::min(delay.duration(),
-                 std::max(context_.get_failure_timeout(delay.observer()),
-                          context_.get_failure_timeout(delay.peer()))));
-    context_.backoff.get_delays().record_delay(delay,
-                                               context_.get_running_time());
-  }
   if (driver_) return driver_->handle_report(report);
   TWINWARP_CHECK(report.wave() == 0);
   if (report.problems().empty()) return activate_epoch();
@@ -376,8 +368,7 @@ void Coordinator::check_health() {
   clock_.follow_median(context_.get_quorum_size());
   // Each clock needs two samples, which are a heartbeat apart.
   if (machine_.check_health(
-          {.is_cut_off = membership_.is_coordinator_cut_off(),
-           .is_finished = membership_.is_health_check_finished(),
+          {.is_finished = membership_.is_health_check_finished(),
            .is_clock_synchronized = clock_.is_synchronized(),
            .clock_timeout = 2 * context_.get_call_timeout()},
           context_.get_running_time())) {
@@ -428,6 +419,7 @@ void Coordinator::start_recovery() {
   place_lps(previous, get_drained_nodes(), context_.model.lp_count,
             context_.get_replica_count(), configuration_);
   state_.balancer.apply_plan(configuration_);
+  select_primaries(previous, configuration_);
   set_epoch_ends(previous, proposer_.get_value(), state_.complete_epoch,
                  configuration_);
 
@@ -436,8 +428,6 @@ void Coordinator::start_recovery() {
   directive.set_epoch(configuration_.epoch());
   directive.set_commit_time(proposer_.get_commit_time());
   directive.set_now(clock_.get_bounded_time());
-  context_.backoff.get_delays().write_delays(context_.get_running_time(),
-                                             directive);
   pb::Directive::Recover recover;
   *recover.mutable_previous() = previous;
   *recover.mutable_batch_counts() = proposer_.get_value().batch_counts();
@@ -528,8 +518,7 @@ void Coordinator::supervise_epoch() {
   membership_.send_probes(machine_.get_phase() == Phase::kBlocked);
   const pb::Member& self = *find_member(configuration_, context_.get_index());
   machine_.supervise_epoch(
-      {.is_cut_off = membership_.is_coordinator_cut_off(),
-       .is_relieved = self.state() == pb::Member::RELIEVED,
+      {.is_relieved = self.state() == pb::Member::RELIEVED,
        .needs_new_epoch =
            membership_.get_highest_epoch() > configuration_.epoch() ||
            supervise_membership() || supervise_catch_up()},
@@ -553,8 +542,8 @@ bool Coordinator::supervise_membership() {
     return false;
   }
   if (!move_ || !move_->has_members(*members)) {
-    move_.emplace(context_, proposer_, membership_.get_links(),
-                  *std::move(members), get_drained_nodes());
+    move_.emplace(context_, proposer_, *std::move(members),
+                  get_drained_nodes());
   }
   return move_->is_prepared();
 }
@@ -584,17 +573,6 @@ void Coordinator::supervise_commit() {
   if (const auto& report = driver_->get_report();
       report && report->wave() > 1 && !clock_.is_bound_behind()) {
     clock_.end_cold_start();
-  }
-  if (const auto& report = driver_->get_report();
-      report && !context_.has_unbounded_optimism) {
-    const bool is_overloaded =
-        driver_->get_flow_limit().reason() != pb::FlowLimit::NONE &&
-        !has_starved_nodes(report->load());
-    for (const NodeIndex node : slow_nodes_.record_report(
-             is_overloaded ? pb::LoadReport() : report->load(),
-             driver_->get_commit_time(), context_.get_running_time())) {
-      membership_.relieve_node(node);
-    }
   }
   if (const auto& report = driver_->get_report();
       report && report->is_disk_nearly_full()) {

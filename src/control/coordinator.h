@@ -16,7 +16,6 @@
 #include "control/input_sequencer.h"
 #include "control/planned_move.h"
 #include "control/revision_switcher.h"
-#include "membership/slow_node_detector.h"
 #include "sources/hold_manager.h"
 
 namespace twinwarp {
@@ -44,10 +43,6 @@ class Coordinator {
   }
   bool has_resigned() const {
     return machine_.get_outcome() == Outcome::kResign;
-  }
-  void resign_role() { machine_.resign_role(); }
-  bool has_suspects() const {
-    return membership_.has_suspects(configuration_.epoch());
   }
   std::optional<Proposer::Handover> create_handover() const {
     return proposer_.create_handover();
@@ -155,7 +150,6 @@ class Coordinator {
   std::optional<CommitDriver> driver_;
   std::optional<RevisionSwitcher> switcher_;
   std::optional<PlannedMove> move_;
-  SlowNodeDetector slow_nodes_;
 };
 
 }  // namespace twinwarp

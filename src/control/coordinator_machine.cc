@@ -27,10 +27,6 @@ void CoordinatorMachine::finish_election(Time now) {
 bool CoordinatorMachine::check_health(const HealthCheck& check, Time now) {
   TWINWARP_CHECK(phase_ == Phase::kCheckingHealth);
   TWINWARP_CHECK(outcome_ == Outcome::kPending);
-  if (check.is_cut_off) {
-    outcome_ = Outcome::kResign;
-    return false;
-  }
   const bool awaits_clock =
       !check.is_clock_synchronized && get_phase_age(now) < check.clock_timeout;
   if (awaits_clock || !check.is_finished) return false;
@@ -68,8 +64,7 @@ void CoordinatorMachine::supervise_epoch(const Supervision& supervision,
   // A slow coordinator would delay every round.
   const bool is_slow = phase_ == Phase::kActive && supervision.is_relieved &&
                        age > kRelievedResignationDelay;
-  bool should_resign = is_slow || supervision.is_cut_off ||
-                       (is_retry_due && resigns_if_blocked_);
+  bool should_resign = is_slow || (is_retry_due && resigns_if_blocked_);
   if (!should_resign && !is_retry_due && !has_timed_out &&
       !supervision.needs_new_epoch) {
     return;
@@ -86,10 +81,6 @@ void CoordinatorMachine::supervise_epoch(const Supervision& supervision,
 
 void CoordinatorMachine::end_epoch() {
   if (outcome_ == Outcome::kPending) outcome_ = Outcome::kContinue;
-}
-
-void CoordinatorMachine::resign_role() {
-  if (outcome_ == Outcome::kPending) outcome_ = Outcome::kResign;
 }
 
 bool CoordinatorMachine::may_start_move(Time commit_time, Time now) const {

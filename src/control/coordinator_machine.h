@@ -36,15 +36,12 @@ class CoordinatorMachine {
   };
 
   struct HealthCheck {
-    // See Membership::is_coordinator_cut_off.
-    bool is_cut_off = false;
     bool is_finished = false;
     bool is_clock_synchronized = true;
     // How long the recovery waits for is_clock_synchronized.
     Duration clock_timeout = 0;
   };
   struct Supervision {
-    bool is_cut_off = false;
     // This node has no LPs because it is slow.
     bool is_relieved = false;
     bool needs_new_epoch = false;
@@ -69,8 +66,6 @@ class CoordinatorMachine {
   void supervise_epoch(const Supervision& supervision, Time now);
   // Has no effect on an epoch that has ended.
   void end_epoch();
-  // Likewise, and lets another control node lead the next one.
-  void resign_role();
 
   // Whether commit has caught up since the activation. Consecutive planned
   // moves would otherwise add up their stalls.

@@ -52,16 +52,6 @@ TEST_F(CoordinatorMachineTest, RecoveryWaitsForTheClockUntilItsTimeout) {
   EXPECT_TRUE(machine.check_health(check, kSecond));
 }
 
-TEST_F(CoordinatorMachineTest, ACoordinatorThatIsCutOffResigns) {
-  CoordinatorMachine machine = start_health_check();
-  EXPECT_FALSE(
-      machine.check_health({.is_cut_off = true, .is_finished = true}, 0));
-  machine.end_epoch();
-  EXPECT_EQ(machine.get_outcome(), Outcome::kResign);
-  EXPECT_EQ(supervise_epoch(activate_epoch(), 0, {.is_cut_off = true}),
-            Outcome::kResign);
-}
-
 TEST_F(CoordinatorMachineTest, TheRecoveryTimeoutDoublesUntilAnActivation) {
   const Time now = kRecoveryTimeout + 1;
   EXPECT_EQ(supervise_epoch(start_recovery(), now), Outcome::kContinue);

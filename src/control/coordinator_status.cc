@@ -62,11 +62,11 @@ pb::ClusterStatus Coordinator::get_status() const {
     status.add_warnings(*warning);
   }
   add_warnings(status);
-  if (has_zones && !membership_.has_suspects(configuration_.epoch()))
+  if (has_zones && !membership_.has_suspects(configuration_))
     status.set_zone_risk(describe_zone_risk(status));
 
   bool is_healthy = are_sources_current && !driver_->is_stalled() &&
-                    !membership_.has_suspects(configuration_.epoch()) &&
+                    !membership_.has_suspects(configuration_) &&
                     report.missing_segment_count() == 0 &&
                     status.now() - status.commit_point() <
                         std::max(kCurrentSourceLag,
@@ -109,12 +109,6 @@ void Coordinator::add_warnings(pb::ClusterStatus& status) const {
       status.add_warnings(fmt::format("node {} is declared lost", node));
     }
   }
-  if (const auto links = membership_.list_broken_links(); !links.empty()) {
-    status.add_warnings(fmt::format(
-        "nodes {} and {} run, but cannot exchange data; check their firewalls, "
-        "MTUs and file descriptor limits; broken_link_count={}",
-        links.front().first, links.front().second, links.size()));
-  }
   for (const pb::Member& member : configuration_.members()) {
     if (member.state() == pb::Member::RELIEVED) {
       status.add_warnings(fmt::format(
@@ -124,6 +118,11 @@ void Coordinator::add_warnings(pb::ClusterStatus& status) const {
                (!drained.contains(member.index()) ||
                 context_.voters.contains_node(member.index()))) {
       status.add_warnings(fmt::format("node {} is evicted", member.index()));
+      if (!membership_.is_unable_to_join(member.index())) continue;
+      status.add_warnings(fmt::format(
+          "nodes {} and {} run, but cannot exchange data; check their "
+          "firewalls, MTUs and file descriptor limits",
+          context_.get_index(), member.index()));
     }
   }
 }

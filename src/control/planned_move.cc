@@ -11,7 +11,7 @@
 namespace twinwarp {
 
 PlannedMove::PlannedMove(const NodeContext& context, const Proposer& proposer,
-                         LinkMonitor& links, std::vector<pb::Member> members,
+                         std::vector<pb::Member> members,
                          const std::set<NodeIndex>& drained_nodes)
     : members_(std::move(members)) {
   const pb::Configuration& current = proposer.get_state().configuration();
@@ -24,18 +24,12 @@ PlannedMove::PlannedMove(const NodeContext& context, const Proposer& proposer,
     const NodeIndex node = member.index();
     if (!is_participant(next, node) || is_participant(current, node)) continue;
     ++pending_count_;
-    context.messenger.call_peer<pb::ConnectionReport>(
+    context.messenger.call_peer<pb::Empty>(
         node, Lane::kLive,
         plan_connections(next, node, context.get_replica_count()),
         kRecoveryTimeout,
         lifetime_.guard_callback(
-            [this, &links,
-             node](const absl::StatusOr<pb::ConnectionReport>& report) {
-              --pending_count_;
-              if (!report.ok()) return;
-              for (const NodeIndex peer : report->unreachable_peers())
-                links.mark_broken(std::minmax(node, peer));
-            }));
+            [this](const absl::StatusOr<pb::Empty>&) { --pending_count_; }));
   }
 }
 

@@ -7,7 +7,6 @@
 #include "base/lifetime.h"
 #include "cluster/node_context.h"
 #include "consensus/proposer.h"
-#include "membership/link_monitor.h"
 
 namespace twinwarp {
 
@@ -19,7 +18,7 @@ class PlannedMove {
   // `proposer` has activated its epoch. `members` are expected in the next.
   // `links` learns of the peers that a joining node cannot reach.
   PlannedMove(const NodeContext& context, const Proposer& proposer,
-              LinkMonitor& links, std::vector<pb::Member> members,
+              std::vector<pb::Member> members,
               const std::set<NodeIndex>& drained_nodes);
 
   bool has_members(const std::vector<pb::Member>& members) const;

@@ -158,35 +158,7 @@ void ReadingRouter::resend_parts(
   }
 }
 
-void ReadingRouter::check_silent_primaries() {
-  const Time now = context_.get_running_time();
-  std::vector<NodeIndex> silent;
-  for (const auto& [primary, since] : unanswered_since_) {
-    if (now - since >= context_.get_failure_timeout() / 2)
-      silent.push_back(primary);
-  }
-  if (silent.empty()) return;
-  for (const NodeIndex primary : silent) {
-    unanswered_since_.erase(primary);
-    routes_.check_route(primary, [this, primary](RouteFinder::Outcome outcome) {
-      if (outcome == RouteFinder::Outcome::kUnreachable) {
-        view_.unreachable_primaries.insert(primary);
-      } else {
-        resend_parts(
-            [primary](const Part& part) { return part.primary == primary; });
-      }
-    });
-  }
-  for (const auto& [id, part] : sent_parts_) record_request(part.primary);
-}
-
-void ReadingRouter::record_request(NodeIndex primary) {
-  if (primary != context_.get_index())
-    unanswered_since_.try_emplace(primary, context_.get_running_time());
-}
-
 void ReadingRouter::tick() {
-  check_silent_primaries();
   const Time now = context_.get_running_time();
   while (!wait_reports_.empty() && wait_reports_.front().first <= now) {
     const auto submission = wait_reports_.front().second.lock();
@@ -245,10 +217,8 @@ void ReadingRouter::send_part(Part part) {
                    *request.mutable_readings());
   }
   const std::uint64_t id = ++last_part_id_;
-  record_request(part.primary);
   context_.messenger.call_peer<pb::AdmitReply>(
-      routes_.choose_route(part.primary), Lane::kLive, request,
-      get_remaining_time(*part.submission),
+      part.primary, Lane::kLive, request, get_remaining_time(*part.submission),
       [this, id](const absl::StatusOr<pb::AdmitReply>& reply) {
         auto sent = sent_parts_.extract(id);
         if (!sent.empty()) handle_reply(std::move(sent.mapped()), reply);
@@ -259,8 +229,6 @@ void ReadingRouter::send_part(Part part) {
 void ReadingRouter::handle_reply(Part part,
                                  const absl::StatusOr<pb::AdmitReply>& reply) {
   Submission& submission = *part.submission;
-  if (!absl::IsUnavailable(reply.status()))
-    unanswered_since_.erase(part.primary);
   if (absl::IsResourceExhausted(reply.status())) {
     return fail_submission(
         submission,

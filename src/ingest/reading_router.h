@@ -10,7 +10,6 @@
 
 #include "absl/functional/function_ref.h"
 #include "base/retry_policy.h"
-#include "cluster/route_finder.h"
 #include "commit/tree_relay.h"
 #include "ingest/batch.h"
 #include "ingest/ingest.pb.h"
@@ -81,8 +80,6 @@ class ReadingRouter {
   void resend_parts(absl::FunctionRef<bool(const Part&)> should_resend);
   NodeIndex find_primary(const Submission& submission,
                          std::uint32_t position) const;
-  void check_silent_primaries();
-  void record_request(NodeIndex primary);
   void route_part(Part part);
   void send_part(Part part);
   void handle_reply(Part part, const absl::StatusOr<pb::AdmitReply>& reply);
@@ -112,10 +109,6 @@ class ReadingRouter {
   std::deque<std::pair<Time, std::weak_ptr<Submission>>> wait_reports_;
   std::uint64_t last_part_id_ = 0;
   std::map<std::uint64_t, Part> sent_parts_;
-  RouteFinder routes_{context_};
-  // For each primary, the running time of the first request since its last
-  // reply, or of the last check of its route.
-  std::map<NodeIndex, Time> unanswered_since_;
 };
 
 }  // namespace twinwarp

@@ -131,7 +131,7 @@ void LateArchive::write_block(const pb::LateBlock& block, Duration timeout,
   const std::size_t quorum_size = voters_.size() / 2 + 1;
   for (const NodeIndex voter : voters_) {
     twin_.get_messenger().call_peer<pb::Empty>(
-        twin_.choose_route(voter), Lane::kBulk, block, timeout,
+        voter, Lane::kBulk, block, timeout,
         [=, this](const absl::StatusOr<pb::Empty>& reply) {
           if (!reply.ok()) {
             if (++attempt->failure_count == quorum_size) finish(reply.status());
@@ -153,7 +153,7 @@ void LateArchive::read_window(const pb::LateRead& read,
   *state->window.mutable_end() = read.end();
   for (const NodeIndex voter : voters_) {
     twin_.get_messenger().call_peer<pb::LatePageReply>(
-        twin_.choose_route(voter), Lane::kBulk, read, kReadTimeout,
+        voter, Lane::kBulk, read, kReadTimeout,
         [this, state, voter](absl::StatusOr<pb::LatePageReply> reply) {
           const std::size_t quorum_size = voters_.size() / 2 + 1;
           if (state->repaired_count == quorum_size) return;

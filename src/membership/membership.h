@@ -9,10 +9,8 @@
 
 #include "cluster/control.pb.h"
 #include "cluster/node_context.h"
-#include "membership/link_monitor.h"
+#include "membership/failure_detector.h"
 #include "membership/quarantine.h"
-#include "membership/silence_prober.h"
-#include "placement/zones.h"
 
 namespace twinwarp {
 
@@ -27,8 +25,10 @@ class Membership {
   // register's configuration. Suspects are probed until
   // is_health_check_finished().
   void start_health_check(const pb::Configuration& activated);
-  // Probes suspects, broken links and nodes that may join. Only the coordinator
-  // calls it. `is_blocked`: no epoch can start without more nodes.
+  // Only the coordinator calls these two. The first is cheap.
+  void probe_suspects() { detector_.probe_suspects(); }
+  // Also probes the nodes that may join. `is_blocked`: no epoch can start
+  // without more nodes.
   void send_probes(bool is_blocked);
   bool is_health_check_finished() const;
   // Evicts the nodes that failed the health check and returns the next epoch's
@@ -53,22 +53,14 @@ class Membership {
     lost_nodes_ = std::move(nodes);
   }
 
-  // Moves the LPs off `node` for a while, unless too few nodes would remain.
-  void relieve_node(NodeIndex node);
-
-  // Whether this node is the smaller loss than the nodes that it would have to
-  // evict, so that another control node should coordinate.
-  bool is_coordinator_cut_off() const;
-  void record_resignation() { has_resigned_ = true; }
-
-  LinkMonitor& get_links() { return links_; }
-  // Returns the broken links whose ends both respond, newest failure first.
-  std::vector<NodePair> list_broken_links() const;
-
-  // Whether some node has recently reported a failure in `epoch`.
-  bool has_suspects(std::uint64_t epoch) const;
+  // Whether a failure must end the epoch `current` at once.
+  bool has_suspects(const pb::Configuration& current) const;
+  // Whether `index` has recently asked to join, but fails the probes.
+  bool is_unable_to_join(NodeIndex index) const;
   // The highest epoch that a probed node has acted in.
-  std::uint64_t get_highest_epoch() const { return highest_epoch_; }
+  std::uint64_t get_highest_epoch() const {
+    return detector_.get_highest_epoch();
+  }
   std::uint64_t get_eviction_count() const { return eviction_count_; }
 
  private:
@@ -82,63 +74,41 @@ class Membership {
     Time restart_time = kInfinitePast;
     Quarantine eviction;
     Quarantine relief;
+    // When the last epoch started in which it was silent.
+    Time demotion_time = kInfinitePast;
 
     pb::FailureReport report;
     Time report_time = kInfinitePast;
     Time degraded_since = kInfinitePast;
     Time degraded_time = kInfinitePast;
-    Time slow_links_time = kInfinitePast;
     Time join_time = kInfinitePast;
     std::uint64_t joining_incarnation = 0;
-
-    bool has_probe = false;
-    Time next_probe_time = kInfinitePast;
-    // The last successful probe.
-    pb::Member probed;
-    RevisionId probed_revision_id = 0;
-    Time probe_time = kInfinitePast;
-    Duration probe_duration = 0;
-    Time probe_failure_time = kInfinitePast;
-
-    Time next_relayed_probe_time = kInfinitePast;
-    // It has answered through a relay since the last direct probe was sent.
-    bool has_relayed_reply = false;
-    // The consecutive times that it answered through a relay but not directly.
-    int relay_only_count = 0;
+  };
+  // Between two nodes that both answer the coordinator.
+  struct Disconnection {
+    Time start_time = 0;
+    Time report_time = 0;
   };
 
   void record_failure_report(NodeIndex sender, const pb::FailureReport& report);
   void record_join(const pb::Member& member);
   void adopt_configuration(const pb::Configuration& configuration);
-  void check_silent_nodes();
-  void check_suspected_zones();
-  ZoneMap get_zones() const;
-  // Whether the fault model allows the eviction of `nodes`, and enough healthy
-  // nodes would remain for all replicas of an LP.
-  bool can_continue_without(const std::set<NodeIndex>& nodes) const;
-  // Returns the cheapest zone whose eviction removes all `links`, if any.
-  std::set<NodeIndex> find_covering_zone(
-      const std::vector<NodePair>& links) const;
-  bool is_absent(NodeIndex index) const;
-  void send_probe(NodeIndex index);
-  void send_relayed_probes();
+  bool has_recent_reply(NodeIndex index) const;
   bool is_recent(Time time) const;
   bool is_joining(const Node& node) const;
-  bool can_join(const Node& node, bool ignores_quarantine) const;
-  // Whether the health check found every suspect running.
-  bool is_false_positive() const;
+  bool can_join(NodeIndex index, bool ignores_quarantine) const;
+  bool is_member(NodeIndex index) const;
   bool is_cold_start() const;
   // How long a health check may wait for absent nodes after the last arrival.
   Duration get_absence_timeout() const;
-  // Whether `index` could be a member if all its links worked.
-  bool is_responsive(NodeIndex index, bool ignores_quarantine) const;
+  // The suspects that get no primary role in an epoch that starts now.
+  std::set<NodeIndex> list_demoted_suspects() const;
   void evict_node(NodeIndex index);
-  void record_link_failures();
-  std::size_t get_eviction_cost(NodeIndex index) const;
-  // Returns the nodes to leave out so that no link between members is broken.
-  std::set<NodeIndex> choose_cut_off_nodes(bool ignores_quarantine) const;
-  void relieve_slow_predecessors();
+  // Returns the member to evict because no route joins it with others.
+  std::optional<NodeIndex> find_disconnected_node() const;
   void relieve_degraded_nodes();
+  // Moves the LPs off `node` for a while, unless too few nodes would remain.
+  void relieve_node(NodeIndex node);
   bool is_degraded(const Node& node) const;
   std::size_t count_relieved() const;
   std::map<NodeIndex, pb::Member::State> choose_states(
@@ -152,14 +122,11 @@ class Membership {
   std::set<std::uint64_t> own_epochs_;
   std::optional<std::uint64_t> adopted_epoch_;
   std::optional<Time> check_start_time_;
+  // The health check waits until these have answered or failed.
   std::set<NodeIndex> checked_nodes_;
-  // When a node last answered its first probe of a health check.
-  Time arrival_time_ = kInfinitePast;
-  bool has_resigned_ = false;
-  LinkMonitor links_;
-  SilenceProber silences_{context_};
-  std::uint64_t relayed_probe_count_ = 0;
-  std::uint64_t highest_epoch_ = 0;
+  FailureDetector detector_{context_};
+  // By reporter and peer.
+  std::map<std::pair<NodeIndex, NodeIndex>, Disconnection> disconnections_;
   std::uint64_t suspected_epoch_ = 0;
   std::uint64_t eviction_count_ = 0;
 };

@@ -1,7 +1,6 @@
 #include "membership/peer_connector.h"
 
 #include "cluster/control.pb.h"
-#include "membership/bulk_ping.h"
 #include "placement/placement.h"
 
 namespace twinwarp {
@@ -48,15 +47,11 @@ PeerConnector::PeerConnector(const NodeContext& context) : context_(context) {
         },
         lane);
   }
-  context.messenger.register_service<pb::BulkPing, pb::BulkPing>(
-      [](Peer, pb::BulkPing& ping, const auto& reply) { reply(ping); });
-  context.messenger.register_service<pb::ConnectionPlan, pb::ConnectionReport>(
-      [this](Peer, pb::ConnectionPlan& plan,
-             Callback<pb::ConnectionReport> reply) {
+  context.messenger.register_service<pb::ConnectionPlan, pb::Empty>(
+      [this](Peer, pb::ConnectionPlan& plan, Callback<pb::Empty> reply) {
         // An idle connection may have stopped working unnoticed.
         for (const NodeIndex peer : plan.bulk_peers())
           open_links_.erase({peer, Lane::kBulk});
-        report_.Clear();
         queue_links(plan);
         waiters_.push_back(std::move(reply));
       });
@@ -79,7 +74,7 @@ void PeerConnector::tick() {
     open_link(queued_links_.front());
   }
   if (pending_count_ > 0) return;
-  for (const auto& reply : std::exchange(waiters_, {})) reply(report_);
+  for (const auto& reply : std::exchange(waiters_, {})) reply(pb::Empty());
 }
 
 void PeerConnector::queue_links(const pb::ConnectionPlan& plan) {
@@ -94,14 +89,11 @@ void PeerConnector::open_link(Link link) {
   if (!open_links_.insert(link).second) return;
   next_connection_time_ = context_.get_running_time() + kConnectionInterval;
   ++pending_count_;
-  if (link.second == Lane::kBulk) {
-    return send_bulk_ping(
-        context_.messenger, link.first, context_.get_silent_link_timeout(),
-        std::bind_front(&PeerConnector::record_attempt, this, link));
-  }
   context_.messenger.call_peer<pb::PingReply>(
       link.first, link.second, pb::PingRequest(),
-      context_.get_settings().failure_timeout(),
+      // A bulk lane that fails gets its detour before an epoch needs it.
+      link.second == Lane::kBulk ? 2 * context_.get_silent_link_timeout()
+                                 : context_.get_settings().failure_timeout(),
       [this, link](const absl::StatusOr<pb::PingReply>& reply) {
         record_attempt(link, reply.ok());
       });
@@ -110,10 +102,7 @@ void PeerConnector::open_link(Link link) {
 void PeerConnector::record_attempt(Link link, bool is_open) {
   TWINWARP_CHECK(pending_count_ > 0);
   --pending_count_;
-  if (is_open) return;
-  open_links_.erase(link);
-  if (link.second == Lane::kBulk && !waiters_.empty())
-    report_.add_unreachable_peers(link.first);
+  if (!is_open) open_links_.erase(link);
 }
 
 }  // namespace twinwarp

@@ -40,8 +40,7 @@ class PeerConnector {
   std::size_t pending_count_ = 0;
   Time next_connection_time_ = 0;
   // The coordinators that wait for the queue to empty.
-  std::vector<Callback<pb::ConnectionReport>> waiters_;
-  pb::ConnectionReport report_;
+  std::vector<Callback<pb::Empty>> waiters_;
 };
 
 }  // namespace twinwarp

@@ -20,20 +20,17 @@ void PeerMonitor::watch_neighbor(NodeIndex peer) {
 }
 
 void PeerMonitor::probe_links() {
-  for (const NodeIndex peer : linked_peers_) probe_peer(peer);
-}
-
-void PeerMonitor::probe_peer(NodeIndex peer) {
-  if (!is_participant(configuration_, peer)) return;
-  watches_.try_emplace(
-      peer, Watch{.reply_time = context_.get_running_time(), .is_probe = true});
+  for (const NodeIndex peer : linked_peers_) {
+    watches_.try_emplace(peer, Watch{.reply_time = context_.get_running_time(),
+                                     .is_probe = true});
+  }
 }
 
 void PeerMonitor::record_reply(NodeIndex peer) {
   if (const auto watch = watches_.find(peer); watch != watches_.end()) {
     watch->second.reply_time = context_.get_running_time();
     watch->second.wait_start_time.reset();
-    watch->second.is_reported_silent = false;
+    watch->second.is_reported = false;
   }
 }
 
@@ -43,18 +40,18 @@ void PeerMonitor::suspect_peer(NodeIndex peer) {
     spdlog::info("node {} is suspected in epoch {}", peer,
                  configuration_.epoch());
     next_report_time_ = 0;
+    // If the link is cut, this call starts the search for a relay.
+    send_ping(peer);
   }
 }
 
-void PeerMonitor::report_failed_transfer(NodeIndex peer) {
-  if (!watches_.contains(peer)) return;
-  failed_transfer_peers_.insert(peer);
-  suspect_peer(peer);
-}
-
 void PeerMonitor::replace_connections() {
-  if (suspects_.empty() || std::exchange(has_replaced_connections_, true))
+  const bool has_silent_peer = std::ranges::any_of(
+      watches_, [](const auto& entry) { return entry.second.is_reported; });
+  if ((suspects_.empty() && !has_silent_peer) ||
+      std::exchange(has_replaced_connections_, true)) {
     return;
+  }
   for (const pb::Member& member : configuration_.members()) {
     if (member.index() != context_.get_index()) {
       context_.messenger.reset_link(member.index());
@@ -64,32 +61,38 @@ void PeerMonitor::replace_connections() {
 
 void PeerMonitor::tick(bool has_disk_problem) {
   const Time now = context_.get_running_time();
-  constexpr Duration kMaxObservedGap = 25 * kMillisecond;
-  const Duration gap = context_.clock.get_monotonic_time() - tick_time_;
-  tick_time_ += gap;
-  observed_time_ += std::min(gap, kMaxObservedGap);
-  record_delay(gap, context_.get_index());
-  for (auto& [peer, watch] : watches_) check_peer(peer, watch);
-  if ((suspects_.empty() && !has_disk_problem) || now < next_report_time_)
-    return;
-  next_report_time_ = now + context_.get_heartbeat_interval();
+  const Time tick_time = context_.clock.get_monotonic_time();
+  starvation_.record_tick(tick_time - std::exchange(tick_time_, tick_time));
   pb::FailureReport report;
-  report.set_epoch(configuration_.epoch());
-  report.mutable_suspects()->Add(suspects_.begin(), suspects_.end());
-  report.mutable_failed_transfer_peers()->Add(failed_transfer_peers_.begin(),
-                                              failed_transfer_peers_.end());
-  report.set_is_degraded(has_disk_problem);
-  for (const NodeIndex voter : context_.voters) {
-    context_.messenger.send_message(voter, report);
+  for (auto& [peer, watch] : watches_) {
+    const std::optional<Duration> duration = check_peer(peer, watch);
+    if (!duration) continue;
+    if (!std::exchange(watch.is_reported, true)) next_report_time_ = 0;
+    pb::FailureReport::Silence& silence = *report.add_silences();
+    silence.set_node(peer);
+    silence.set_duration(*duration);
   }
-  // The first report usually ends the epoch.
-  if (report_count_++ == 0) return;
-  pb::RelayedFailureReport relayed;
-  relayed.set_sender(context_.get_index());
-  relayed.set_coordinator(configuration_.coordinator());
-  *relayed.mutable_report() = std::move(report);
-  context_.messenger.send_message(context_.voters.get_node(report_count_),
-                                  relayed);
+  if (now < next_report_time_) return;
+  report.mutable_suspects()->Add(suspects_.begin(), suspects_.end());
+  for (const NodeIndex peer :
+       context_.messenger.get_routes().list_unreachable_peers()) {
+    if (is_participant(configuration_, peer))
+      report.add_unreachable_peers(peer);
+  }
+  report.set_is_degraded(has_disk_problem || starvation_.is_starved());
+  if (report.ByteSizeLong() == 0) return;
+  report.set_epoch(configuration_.epoch());
+  next_report_time_ = now + context_.get_silence_timeout() / 3;
+  send_report(report);
+}
+
+// A call, not a message, so that a cut link is noticed and relayed.
+void PeerMonitor::send_report(const pb::FailureReport& report) {
+  for (const NodeIndex voter : context_.voters) {
+    context_.messenger.call_peer<pb::Empty>(
+        voter, Lane::kLive, report, context_.get_failure_timeout(),
+        [](const absl::StatusOr<pb::Empty>&) {});
+  }
 }
 
 bool PeerMonitor::is_connected() const {
@@ -105,51 +108,41 @@ bool PeerMonitor::is_connected() const {
   return responsive_count >= std::min<std::size_t>(2, watches_.size());
 }
 
-void PeerMonitor::record_delay(Duration duration, NodeIndex peer) {
-  if (duration <= max_delay_.duration()) return;
-  max_delay_ = create_delay(duration, context_.get_index(), peer);
-}
-
-void PeerMonitor::check_peer(NodeIndex peer, Watch& watch) {
+std::optional<Duration> PeerMonitor::check_peer(NodeIndex peer, Watch& watch) {
   const Time now = context_.get_running_time();
+  const Time observed_time = context_.tasks.get_observed_time();
   const Duration heartbeat = context_.get_heartbeat_interval();
-  // A peer that is known to respond is pinged only to measure the delay.
-  if (now - std::max(watch.ping_time, watch.reply_time) >=
-          (watch.is_neighbor ? 1 : 2) * heartbeat ||
+  const Duration interval = (watch.is_neighbor ? 1 : 2) * heartbeat;
+  // A peer that is known to respond is pinged only to learn its epoch.
+  if (now - std::max(watch.ping_time, watch.reply_time) >= interval ||
       now - watch.ping_time >= context_.get_call_timeout()) {
     watch.ping_time = now;
-    // Only a neighbor was expected to send anything before this ping.
-    const Duration silence =
-        watch.is_neighbor ? std::min(now - watch.reply_time, heartbeat) : 0;
-    watch.wait_start_time =
-        watch.wait_start_time.value_or(observed_time_ - silence);
+    if (!watch.wait_start_time) {
+      watch.wait_start_time = observed_time;
+      // Only a neighbor was expected to send anything before this ping.
+      watch.silence_start_time =
+          observed_time -
+          (watch.is_neighbor ? std::min(now - watch.reply_time, interval) : 0);
+    }
     send_ping(peer);
   }
-  if (!watch.wait_start_time) return;
-  const Duration wait = observed_time_ - *watch.wait_start_time;
-  if (wait > context_.get_failure_timeout(peer)) suspect_peer(peer);
-  if (wait < 2 * heartbeat || std::exchange(watch.is_reported_silent, true))
-    return;
-  pb::SilenceReport report;
-  report.set_node(peer);
-  report.set_duration(wait);
-  report.set_incarnation(find_member(configuration_, peer)->incarnation());
-  for (const NodeIndex voter : context_.voters) {
-    context_.messenger.send_message(voter, report);
+  if (!watch.wait_start_time ||
+      observed_time - *watch.wait_start_time < heartbeat) {
+    return std::nullopt;
   }
+  return observed_time - watch.silence_start_time;
 }
 
 void PeerMonitor::send_ping(NodeIndex peer) {
   context_.messenger.call_peer<pb::PingReply>(
       peer, Lane::kLive, pb::PingRequest(), context_.get_call_timeout(),
       lifetime_.guard_callback(
-          [this, peer, ping_time = context_.get_running_time()](
-              const absl::StatusOr<pb::PingReply>& reply) {
-            if (reply.ok()) handle_ping_reply(peer, ping_time, *reply);
+          [this, peer](const absl::StatusOr<pb::PingReply>& reply) {
+            if (reply.ok()) handle_ping_reply(peer, *reply);
           }));
 }
 
-void PeerMonitor::handle_ping_reply(NodeIndex peer, Time ping_time,
+void PeerMonitor::handle_ping_reply(NodeIndex peer,
                                     const pb::PingReply& reply) {
   if (reply.incarnation() != find_member(configuration_, peer)->incarnation()) {
     return suspect_peer(peer);
@@ -158,31 +151,8 @@ void PeerMonitor::handle_ping_reply(NodeIndex peer, Time ping_time,
   if (found == watches_.end()) return;
   Watch& watch = found->second;
   record_reply(peer);
-  record_delay(watch.reply_time - ping_time, peer);
   watch.has_newer_epoch = reply.epoch() > configuration_.epoch();
-  // The cap keeps one long delay from making this node look slow.
-  const Duration sample =
-      std::min(watch.reply_time - ping_time, 2 * get_slow_round_trip_time());
-  // So does counting only the first of the pings that waited for it.
-  if (ping_time >= watch.sample_time) {
-    watch.sample_time = watch.reply_time;
-    watch.round_trip_time += (sample - watch.round_trip_time) / 4;
-  }
   if (watch.is_probe) watches_.erase(found);
-}
-
-Duration PeerMonitor::get_slow_round_trip_time() const {
-  return context_.get_settings().failure_timeout() / 7;
-}
-
-// A node whose every round trip is slow is itself the likely cause.
-double PeerMonitor::get_slowness() const {
-  if (watches_.empty()) return 0;
-  const auto fastest = std::ranges::min_element(
-      watches_, {},
-      [](const auto& entry) { return entry.second.round_trip_time; });
-  return static_cast<double>(fastest->second.round_trip_time) /
-         static_cast<double>(get_slow_round_trip_time());
 }
 
 }  // namespace twinwarp

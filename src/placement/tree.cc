@@ -18,7 +18,7 @@ constexpr std::size_t kRootChildCount = 10;
 constexpr std::size_t kRelayChildCount = 16;
 
 bool is_healthy(const pb::Member& member) {
-  return member.state() == pb::Member::ACTIVE;
+  return member.state() == pb::Member::ACTIVE && !member.is_silent();
 }
 
 // Returns the participants except the root, the best relays first.

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <cstddef>
-#include <cstdint>
 #include <memory>
 #include <utility>
 #include <vector>
@@ -16,21 +15,6 @@ struct RoutedReply {
   PeerRoute route;
   Reply reply;
 };
-
-// Returns the routes from `self` to `target` through up to five of the nodes
-// below `node_count`. Successive values of `attempt` cover all of those nodes.
-inline std::vector<PeerRoute> list_relayed_routes(NodeIndex self,
-                                                  NodeIndex target,
-                                                  std::uint32_t node_count,
-                                                  std::uint64_t attempt) {
-  constexpr std::uint32_t kRelayCount = 5;
-  std::vector<PeerRoute> routes;
-  for (std::uint32_t index = 0; index < kRelayCount; ++index) {
-    const NodeIndex relay = (attempt * kRelayCount + index) % node_count;
-    if (relay != self && relay != target) routes.emplace_back(target, relay);
-  }
-  return routes;
-}
 
 // Sends the idempotent `request` on all `routes` at once, on Lane::kLive.
 // `done` receives the first reply, or the last error if every route fails.

@@ -3,16 +3,18 @@
 #include <cstdint>
 #include <functional>
 #include <map>
-#include <optional>
+#include <set>
 #include <string>
 #include <string_view>
 #include <utility>
+#include <vector>
 
 #include "absl/container/flat_hash_map.h"
 #include "base/status.h"
 #include "base/task_queue.h"
 #include "rpc/envelope.pb.h"
 #include "rpc/message_codec.h"
+#include "rpc/route_selector.h"
 #include "transport/network.h"
 
 namespace twinwarp {
@@ -28,27 +30,24 @@ struct Peer {
   std::uint64_t incarnation = 0;
 };
 
-// The path of a call. A relayed call reaches its service from the relay, so its
-// request must name the caller if the service needs that.
-struct PeerRoute {
-  PeerRoute(NodeIndex target) : target(target), first_hop(target) {}
-  PeerRoute(NodeIndex target, NodeIndex relay)
-      : target(target), first_hop(relay) {}
-
-  NodeIndex target;
-  NodeIndex first_hop;
-  // Between the relay and the target.
-  std::optional<NodeIndex> second_relay;
-};
-
 // Typed one-way messages and remote calls over a Network. Messages are buffered
 // until flush_messages, which sends one envelope for each peer and lane. No
-// callback runs within send_message or call_peer.
+// callback runs within send_message or call_peer. Cut links are relayed, with
+// the guarantees of a Network. A reply takes the channel of its request.
 class Messenger : public NetworkHandler {
  public:
   Messenger(Network& network, TaskQueue& tasks, std::uint64_t incarnation);
 
   TaskQueue& get_tasks() const { return tasks_; }
+
+  RouteSelector& get_routes() { return routes_; }
+  // Relayed envelopes name their sender by `index` and `address`.
+  // A tiebreaker forwards only explicit routes, because it is far away.
+  void set_identity(NodeIndex index, std::string address, bool is_tiebreaker) {
+    is_tiebreaker_ = is_tiebreaker;
+    index_ = index;
+    address_ = std::move(address);
+  }
 
   // From then on, only a GenesisRequest is accepted from outside the cluster.
   void set_cluster_id(std::uint64_t cluster_id) { cluster_id_ = cluster_id; }
@@ -62,7 +61,7 @@ class Messenger : public NetworkHandler {
   template <typename Message>
   void send_message(NodeIndex receiver, const Message& message,
                     Lane lane = Lane::kLive) {
-    add_frame({receiver, lane}, get_type<Message>(), 0,
+    add_frame(routes_.use_channel(receiver, lane), get_type<Message>(), 0,
               serialize_message(message));
   }
 
@@ -77,8 +76,8 @@ class Messenger : public NetworkHandler {
   template <typename Reply, typename Request>
   void call_with_body(PeerRoute route, Lane lane, std::string request_body,
                       Duration timeout, Callback<Reply> done) {
-    start_call(route, lane, get_type<Request>(), std::move(request_body),
-               timeout,
+    start_call(select_channel(route, lane), get_type<Request>(),
+               std::move(request_body), timeout,
                [done = std::move(done)](absl::StatusOr<std::string_view> body) {
                  if (!body.ok()) return done(body.status());
                  done(parse_message<Reply>(*body));
@@ -88,7 +87,7 @@ class Messenger : public NetworkHandler {
   template <typename Message>
   void register_receiver(std::function<void(Peer, Message&)> receive) {
     handlers_[get_type<Message>()] = [receive = std::move(receive)](
-                                         Peer peer, Lane,
+                                         Peer peer, Channel,
                                          const pb::Frame& frame) {
       auto message = parse_message<Message>(frame.body());
       receive(peer, message);
@@ -99,14 +98,16 @@ class Messenger : public NetworkHandler {
   void register_service(
       std::function<void(Peer, Request&, Callback<Reply>)> serve) {
     handlers_[get_type<Request>()] = [this, serve = std::move(serve)](
-                                         Peer peer, Lane lane,
+                                         Peer peer, Channel channel,
                                          const pb::Frame& frame) {
       auto request = parse_message<Request>(frame.body());
       serve(peer, request,
-            [this, link = Link(peer.index, lane),
+            [this, channel,
              call_id = frame.call_id()](absl::StatusOr<Reply> reply) {
-              if (!reply.ok()) return add_error(link, call_id, reply.status());
-              add_frame(link, kReplyType, call_id, serialize_message(*reply));
+              if (!reply.ok())
+                return add_error(channel, call_id, reply.status());
+              add_frame(channel, kReplyType, call_id,
+                        serialize_message(*reply));
             });
     };
   }
@@ -122,19 +123,13 @@ class Messenger : public NetworkHandler {
   void handle_link_failure(NodeIndex peer, Lane lane) override;
   // Whether flush_messages will send to `peer` on Lane::kLive.
   bool has_buffered_messages(NodeIndex peer) const {
-    return outbox_.contains({peer, Lane::kLive});
+    return outbox_.contains(routes_.get_channel(peer, Lane::kLive));
   }
   // A peer that answers no call on Lane::kLive for this long gets reset_link.
   void set_silent_link_timeout(Duration timeout) {
     silent_link_timeout_ = timeout;
     network_.set_min_acknowledgement_timeout(timeout);
   }
-  // For each peer, the running time of the first failed call on Lane::kBulk
-  // since a message of kJumboFrameBytes last crossed that lane.
-  const std::map<NodeIndex, Time>& get_bulk_failure_times() const {
-    return bulk_failure_times_;
-  }
-  void forget_bulk_failure(NodeIndex peer) { bulk_failure_times_.erase(peer); }
   void expire_calls();
   // Closes the connections with `peer`, and handles that as a link failure.
   void reset_link(NodeIndex peer);
@@ -146,14 +141,12 @@ class Messenger : public NetworkHandler {
   static std::uint32_t hash_type_name(const std::string& name);
 
  private:
-  using Link = std::pair<NodeIndex, Lane>;
   static constexpr std::uint32_t kReplyType = 0;
 
   struct PendingCall {
-    Link link;
+    Channel channel;
     Time deadline = 0;
     Callback<std::string_view> done;
-    std::size_t request_size = 0;
   };
 
   template <typename Message>
@@ -163,39 +156,54 @@ class Messenger : public NetworkHandler {
     return type;
   }
 
-  void add_frame(Link link, std::uint32_t type, std::uint64_t call_id,
+  Channel select_channel(PeerRoute route, Lane lane);
+  void add_frame(Channel channel, std::uint32_t type, std::uint64_t call_id,
                  std::string body, absl::StatusCode code = {});
-  void add_error(Link link, std::uint64_t call_id, const absl::Status& error);
-  void start_call(PeerRoute route, Lane lane, std::uint32_t type,
-                  std::string body, Duration timeout,
-                  Callback<std::string_view> done);
-  void relay_call(Peer caller, Lane lane, const pb::Frame& frame);
-  void record_transfer(Link link, std::size_t size);
+  void add_error(Channel channel, std::uint64_t call_id,
+                 const absl::Status& error);
+  void start_call(Channel channel, std::uint32_t type, std::string body,
+                  Duration timeout, Callback<std::string_view> done);
+  void send_ping(Channel channel, bool is_padded, Duration timeout,
+                 RouteSelector::PingCallback done);
+  // `channel` leads back to the sender.
+  void handle_frames(Channel channel, const pb::Envelope& envelope);
+  void handle_relayed_envelope(Lane lane, pb::Envelope& envelope);
+  void handle_channel_failure(Channel channel);
+  void abandon_channel(Channel channel, Lane lane);
+  void announce_detour(Channel channel, Lane lane);
+  void notify_listeners(NodeIndex peer, Lane lane);
   void finish_call(const pb::Frame& frame);
   void fail_calls(const std::function<bool(const PendingCall&)>& matches,
                   std::string_view reason);
-  void send_envelope(Link link, pb::Envelope& envelope);
+  void send_envelope(Channel channel, pb::Envelope& envelope);
 
   Network& network_;
   TaskQueue& tasks_;
   const std::uint64_t incarnation_;
+  NodeIndex index_ = 0;
+  std::string address_;
+  bool is_tiebreaker_ = false;
   std::uint64_t cluster_id_ = 0;
   std::uint32_t unbound_type_ = kReplyType;
   // Starts at a random value, so that replies to an earlier incarnation match
   // no call.
   std::uint64_t last_call_id_;
   absl::flat_hash_map<std::uint32_t,
-                      std::function<void(Peer, Lane, const pb::Frame&)>>
+                      std::function<void(Peer, Channel, const pb::Frame&)>>
       handlers_;
   std::map<Lane, std::vector<std::function<void(NodeIndex)>>>
       failure_listeners_;
   std::map<std::uint64_t, PendingCall> calls_;
-  // For each peer, the time of the first call on Lane::kLive since its last
-  // reply.
+  // For each peer, the time of the first direct call on Lane::kLive since its
+  // last reply.
   std::map<NodeIndex, Time> unanswered_since_;
-  std::map<NodeIndex, Time> bulk_failure_times_;
   Duration silent_link_timeout_ = kSilentLinkTimeout;
-  std::map<Link, pb::Envelope> outbox_;
+  std::map<Channel, pb::Envelope> outbox_;
+  // With their next hops.
+  std::vector<std::pair<Channel, std::string>> forwarded_messages_;
+  RouteSelector routes_;
+  // By the next hop: the RelayHeader::nodes of what this node has forwarded.
+  std::map<Channel, std::set<std::vector<NodeIndex>>> forwarded_paths_;
 };
 
 }  // namespace twinwarp

@@ -68,8 +68,8 @@ class ScenarioService::Implementation {
       if (!node) {
         return reply(absl::UnavailableError("this node knows no epoch yet"));
       }
-      messenger.call_peer(context.twin.choose_route(*node), Lane::kBulk,
-                          request, remaining_time, std::move(reply));
+      messenger.call_peer(*node, Lane::kBulk, request, remaining_time,
+                          std::move(reply));
     };
     run_with_retries<Reply>(
         tasks, RetrySchedule({}, tasks.get_running_time() + timeout), attempt,

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
+#include <cstdlib>
 #include <numeric>
 
 #include "base/record_codec.h"
@@ -115,11 +116,14 @@ Stub::Stub(NodeIndex index, std::uint64_t incarnation, pb::Genesis& genesis,
               .versions = versions,
               .models = models} {
   messenger.set_cluster_id(genesis.cluster_id());
+  messenger.set_identity(index, "", false);
 }
 
 ScriptedCluster::ScriptedCluster(const ClusterOptions& options)
     : options_(options) {
-  spdlog::set_level(spdlog::level::off);
+  spdlog::set_level(std::getenv("TWINWARP_TEST_LOG") == nullptr
+                        ? spdlog::level::off
+                        : spdlog::level::info);
   model_.model = std::make_shared<CountingModel>(options.node_count, 0);
   model_.migrate_from_revision = [](const PartitionedModel&, Snapshot&) {};
   model_.object_lps = list_nodes();

@@ -131,7 +131,7 @@ class Machine::Incarnation : public Clock, public NetworkHandler {
         .index = machine_.index_,
         .node_count = machine_.listed_node_count_,
         .incarnation = id_,
-        .address = fmt::format("node{}:1", machine_.index_),
+        .address = machine_.get_address(),
         .url = fmt::format("http://node{}:2", machine_.index_),
         .zone = has_zone ? zones[machine_.index_ % zones.size()] : "",
         .is_tiebreaker = has_zone && find_tiebreaker(zones) == machine_.index_,
@@ -220,8 +220,17 @@ void Machine::end_outage() {
   if (--outage_count_ == 0) start_node();
 }
 
+std::string Machine::get_address() const {
+  return fmt::format("{}{}:1", is_former_ ? "former" : "node", index_);
+}
+
 void Machine::become_former_machine() {
   is_former_ = true;
+  if (TwinService* service =
+          incarnation_ ? incarnation_->node_.get_service() : nullptr) {
+    service->get_messenger().set_identity(
+        index_, get_address(), incarnation_->create_options().is_tiebreaker);
+  }
   context_.network.add_former_machine(index_);
 }
 

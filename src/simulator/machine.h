@@ -44,6 +44,7 @@ class Machine {
 
   // It keeps running, but another machine takes its index and its address.
   void become_former_machine();
+  std::string get_address() const;
 
   Disk& get_disk() { return disk_; }
   // The CPU time of one event of the token model.

@@ -37,9 +37,6 @@ void EpochSession::handle_directive(const pb::Directive& directive) {
   const Time arrival_time = context_.clock.get_monotonic_time();
   const auto actions = machine_.receive_wave(directive, arrival_time);
   if (actions.confirms_report) state_.view.round_time = arrival_time;
-  if (actions.starts_commit_attempt) {
-    context_.backoff.record_attempt(recover_.commit_time());
-  }
   if (const Time now = context_.get_running_time();
       wave.has_lost_messages() && now >= next_probe_time_) {
     next_probe_time_ = now + context_.get_failure_timeout();
@@ -53,7 +50,9 @@ void EpochSession::handle_directive(const pb::Directive& directive) {
   view.record_released_sources(directive,
                                recover_.recover().previous().epoch());
   state_.replicas.record_commit_time(directive.commit_time());
-  context_.backoff.record_commit(directive.commit_time());
+  context_.backoff.record_commit(
+      directive.commit_time(),
+      directive.now() - get_configuration().settings().lateness());
   if (actions.activates_epoch) {
     view.configuration = get_configuration();
     view.parents = state_.tree.get_position().parents;
@@ -66,17 +65,13 @@ void EpochSession::handle_directive(const pb::Directive& directive) {
 }
 
 void EpochSession::tick() {
-  for (const NodeIndex primary :
-       std::exchange(state_.view.unreachable_primaries, {})) {
-    monitor_.probe_peer(primary);
-  }
   // Overload delays writes on a disk that works.
-  const Duration max_write_delay =
-      context_.get_call_timeout() * (state_.view.flow ? 4 : 1);
+  const Duration max_write_delay = 2 *
+                                   context_.get_settings().failure_timeout() *
+                                   (state_.view.flow ? 4 : 1);
   monitor_.tick(is_disk_full(context_.storage.get_space()) ||
                 state_.replicas.get_write_delay() > max_write_delay);
   if (!is_active()) return;
-  bulk_lanes_.tick(state_.view.flow.has_value());
   runtime_->tick();
 }
 

@@ -3,7 +3,6 @@
 #include <cstdint>
 #include <optional>
 
-#include "membership/bulk_lane_monitor.h"
 #include "membership/peer_monitor.h"
 #include "replication/log_recovery.h"
 #include "twin/node_state.h"
@@ -74,7 +73,6 @@ class EpochSession {
   NodeStatistics& statistics_;
   ParticipantMachine machine_;
   PeerMonitor monitor_;
-  BulkLaneMonitor bulk_lanes_{context_, get_configuration(), monitor_};
 
   std::optional<LogRecovery> recovery_;
   std::vector<Snapshot> snapshots_;

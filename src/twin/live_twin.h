@@ -79,10 +79,6 @@ class LiveTwin : public TwinService {
   void confirm_epoch(std::uint64_t epoch, StatusCallback done) override {
     commit_reader_.confirm_epoch(epoch, std::move(done));
   }
-  PeerRoute choose_route(NodeIndex target) override {
-    if (target != context_.get_index()) routes_.check_route(target);
-    return routes_.choose_route(target);
-  }
   void issue_input_time(Callback<Time> done) override;
   void get_status(Callback<pb::ClusterStatus> done) override;
   void register_history_function(std::string name,
@@ -134,7 +130,6 @@ class LiveTwin : public TwinService {
   // For the calls that the coordinator of a stopped cluster still serves. In
   // coordinator_'s queue they would time out behind the calls that it refuses.
   CoordinatorClient operator_client_;
-  RouteFinder routes_{context_};
   std::map<ReplicatedTable, std::uint64_t> missing_record_counts_;
   std::set<NodeIndex> pending_drain_nodes_;
   CommitReader commit_reader_{context_, state_.view, coordinator_};

@@ -8,7 +8,6 @@
 #include "history/segment_store.h"
 #include "ingest/gate_sources.h"
 #include "ingest/write_order.h"
-#include "membership/stall_meter.h"
 #include "query/query_service.h"
 #include "replication/replica_store.h"
 #include "replication/segment_loader.h"
@@ -43,7 +42,6 @@ struct NodeState {
   WriteOrder write_order;
   TreeRelay tree;
   CatchUpWindow window;
-  StallMeter stalls;
   // See TwinService::set_missing_record_count.
   std::uint64_t missing_record_count = 0;
 };

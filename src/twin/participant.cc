@@ -29,11 +29,15 @@ Participant::Participant(const NodeContext& context, NodeState& state,
 }
 
 void Participant::tick() {
-  context_.backoff.set_recovering(!is_active());
   context_.backoff.set_objects_per_node(context_.model.object_lps.size() /
                                         context_.get_member_count());
   context_.messenger.set_silent_link_timeout(
       context_.get_silent_link_timeout());
+  context_.messenger.get_routes().set_options(
+      {.self = context_.get_index(),
+       .node_count = context_.configured_node_count,
+       .live_timeout = context_.get_failure_timeout() / 2,
+       .transfer_timeout = context_.get_silent_link_timeout() / 3});
   if (epoch_) epoch_->tick();
   connector_.tick();
   const Time now = context_.get_running_time();
@@ -158,6 +162,7 @@ void Participant::register_handlers() {
         }
         pb::ProbeReply result;
         *result.mutable_member() = context_.self;
+        result.set_padding(request.padding());
         result.set_epoch(state_.replicas.get_epoch());
         reply(result);
       });
@@ -211,8 +216,6 @@ void Participant::handle_directive(pb::Directive& directive) {
   state_.view.directive_time = context_.get_running_time();
   if (!state_.tree.get_position().parents.empty()) {
     state_.clock.set_time(cluster_time, max_age);
-    context_.backoff.get_delays().adopt_delays(directive,
-                                               state_.view.directive_time);
   }
 }
 
@@ -237,6 +240,8 @@ bool Participant::start_epoch(const pb::Directive& compressed) {
       context_.learn_address(member);
     }
   }
+  context_.backoff.start_epoch(directive.commit_time(),
+                               directive.now() - next.settings().lateness());
   epoch_ = std::make_unique<EpochSession>(
       context_, state_, std::move(directive), compressed, statistics_);
   return true;

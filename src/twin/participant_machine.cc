@@ -33,9 +33,7 @@ ParticipantMachine::WaveActions ParticipantMachine::receive_wave(
   const WaveActions actions{
       .activates_epoch = is_first,
       .confirms_report =
-          is_first || waves_.front().number < wave.answered_number(),
-      .starts_commit_attempt = waves_.back().close_time == recovered_time_ &&
-                               wave.close_time() > recovered_time_};
+          is_first || waves_.front().number < wave.answered_number()};
   phase_ = Phase::kActive;
   while (waves_.front().number < wave.answered_number()) waves_.pop_front();
   waves_.push_back({wave.number(), now, wave.close_time()});

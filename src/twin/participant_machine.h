@@ -27,8 +27,6 @@ class ParticipantMachine {
     bool activates_epoch = false;
     // The wave shows that the coordinator has received another report.
     bool confirms_report = false;
-    // It is the first to close a time after the recovered commit time.
-    bool starts_commit_attempt = false;
   };
 
   // The recovery restores `commit_time`, and starts with one pending step.

@@ -34,11 +34,9 @@ TEST(ParticipantMachineTest, OverlappingWavesAreReportedInOrder) {
   const auto first =
       machine.receive_wave(create_wave_directive(1, 0, kRecoveredTime), 10);
   EXPECT_TRUE(first.activates_epoch && first.confirms_report);
-  EXPECT_FALSE(first.starts_commit_attempt);
   const auto second =
       machine.receive_wave(create_wave_directive(2, 0, kRecoveredTime + 5), 20);
   EXPECT_FALSE(second.activates_epoch || second.confirms_report);
-  EXPECT_TRUE(second.starts_commit_attempt);
   for (const Time close_time : {kRecoveredTime, kRecoveredTime + 5}) {
     EXPECT_EQ(machine.take_unreported_wave().value().close_time, close_time);
   }
@@ -51,7 +49,6 @@ TEST(ParticipantMachineTest, OverlappingWavesAreReportedInOrder) {
   EXPECT_EQ(machine.get_max_delay(directive.wave(), 35), 25);
   const auto third = machine.receive_wave(directive, 35);
   EXPECT_TRUE(third.confirms_report);
-  EXPECT_FALSE(third.starts_commit_attempt);
 }
 
 }  // namespace

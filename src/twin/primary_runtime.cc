@@ -26,8 +26,7 @@ PrimaryRuntime::Active::Active(PrimaryRuntime& runtime)
                 }),
       maintainer(runtime.context_, runtime.state_.view, runtime.state_.replicas,
                  runtime.state_.segments, runtime.state_.loader,
-                 runtime.state_.scrubber),
-      load(runtime.context_, runtime.state_.stalls) {}
+                 runtime.state_.scrubber) {}
 
 PrimaryRuntime::PrimaryRuntime(const NodeContext& context, NodeState& state,
                                const pb::Configuration& configuration,
@@ -113,7 +112,6 @@ absl::StatusOr<pb::SpeculativeReply> PrimaryRuntime::read_state(
 
 void PrimaryRuntime::tick() {
   writer_.tick();
-  active_->load.tick();
   active_->admission.tick();
   active_->maintainer.tick(is_history_complete_);
   update_statistics();
@@ -122,8 +120,6 @@ void PrimaryRuntime::tick() {
 bool PrimaryRuntime::run_slice() {
   const bool has_work = timeline_.run_slice();
   timeline_.write_spans(writer_);
-  // In a bulk step, a busy engine is no sign of a slow node.
-  if (!has_work || timeline_.is_bulk()) active_->load.record_idle_engine();
   if (!has_work && std::exchange(has_new_readings_, false)) {
     timeline_.write_history_ahead(writer_);
   }
@@ -186,12 +182,6 @@ void PrimaryRuntime::report_wave(const ParticipantMachine::Wave& wave,
   *report.mutable_flow() =
       active_->admission.create_flow_report(report.is_ingest_blocked());
   report.set_is_revocation_overdue(active_->grants.is_revocation_overdue());
-  *report.mutable_max_delay() = monitor_.take_max_delay();
-  // A drained node neither has LPs to lose nor gets those of a slow node.
-  if (find_member(configuration_, context_.get_index())->state() !=
-      pb::Member::DRAINED) {
-    *report.mutable_load() = active_->load.create_report(monitor_);
-  }
   add_warnings(report);
   // The maximum keeps the reports in order.
   reported_time_ = std::max(reported_time_, gvt.minimum_time);
@@ -218,6 +208,8 @@ void PrimaryRuntime::add_warnings(pb::Report& report) const {
   if (report.flow().limit().reason() == pb::FlowLimit::MEMORY) {
     report.add_problems(describe_flow_limit(report.flow().limit()));
   }
+  if (const auto detour = context_.messenger.get_routes().describe_detour())
+    report.add_problems(*detour);
   for (const std::string& warning : active_->maintainer.get_warnings()) {
     report.add_problems(warning);
   }

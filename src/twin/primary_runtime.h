@@ -6,7 +6,6 @@
 
 #include "cluster/revision.pb.h"
 #include "ingest/primary_admission.h"
-#include "membership/load_meter.h"
 #include "membership/peer_monitor.h"
 #include "replication/history_maintainer.h"
 #include "replication/log_writer.h"
@@ -61,7 +60,6 @@ class PrimaryRuntime {
     GrantIssuer grants;
     PrimaryAdmission admission;
     HistoryMaintainer maintainer;
-    LoadMeter load;
   };
 
   void add_warnings(pb::Report& report) const;

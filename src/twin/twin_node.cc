@@ -29,7 +29,10 @@ class TwinNode::Implementation {
         tasks_(clock),
         messenger_(network, tasks_, options_.incarnation),
         models_(genesis_, options_.model_loader, tasks_),
-        versions_(genesis_, options_.index, storage, messenger_, models_) {}
+        versions_(genesis_, options_.index, storage, messenger_, models_) {
+    messenger_.set_identity(options_.index, options_.address,
+                            options_.is_tiebreaker);
+  }
 
   absl::Status start() {
     serve_genesis(messenger_, storage_,

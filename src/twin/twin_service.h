@@ -125,9 +125,6 @@ class TwinService {
   // Succeeds only if no epoch after `epoch` was activated before the call. No
   // reply that has arrived is then from a machine that a later epoch replaced.
   virtual void confirm_epoch(std::uint64_t epoch, StatusCallback done) = 0;
-  // Returns a relayed route if an earlier call of this function has found the
-  // link to `target` cut.
-  virtual PeerRoute choose_route(NodeIndex target) = 0;
 
   // Returns the cluster's time. It exceeds every result that any node had
   // returned before the call.

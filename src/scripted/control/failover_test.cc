@@ -1,3 +1,4 @@
+#include "cluster/control.pb.h"
 #include "scripted/cluster_fixture.h"
 
 namespace twinwarp::scripted {
@@ -83,26 +84,6 @@ TEST_F(FailoverTest, ANewCoordinatorCommitsThroughTheStoredWatermark) {
   }
 }
 
-TEST_F(FailoverTest, TheTimeoutFollowsTheDelaysOfHealthyNodes) {
-  ScriptedCluster& cluster = start_cluster({.node_count = 8});
-  cluster.run_for(10 * kSecond);
-  const std::uint64_t epoch = get_epoch();
-  for (const Duration delay : {230, 400, 700}) {
-    delay_node(5, delay * kMillisecond);
-  }
-  EXPECT_EQ(get_epoch(), epoch);
-
-  cluster.run_for(2 * kMinute);
-  const std::uint64_t later_epoch = get_epoch();
-  delay_node(6, 400 * kMillisecond);
-  EXPECT_EQ(get_epoch(), later_epoch);
-
-  cluster.run_for(kMinute);
-  isolate_nodes({5});
-  cluster.run_for(600 * kMillisecond);
-  EXPECT_THAT(list_members(7, pb::Member::EVICTED), ::testing::ElementsAre(5));
-}
-
 TEST_F(FailoverTest, EveryNodeHasTheCoordinatorsTimeout) {
   ScriptedCluster& cluster = start_cluster({.node_count = 8});
   cluster.run_for(11 * kSecond);
@@ -119,36 +100,6 @@ TEST_F(FailoverTest, EveryNodeHasTheCoordinatorsTimeout) {
               get_default_settings().failure_timeout())
         << "node=" << node;
   }
-}
-
-TEST_F(FailoverTest, TheSameDelayDoesNotEvictTwice) {
-  start_cluster({.node_count = 8});
-  for (const NodeIndex node : {5, 6, 3}) {
-    delay_node(node, 500 * kMillisecond);
-    get_cluster().run_for(3 * kSecond);
-  }
-  EXPECT_EQ(read_status(7).eviction_count(), 1);
-}
-
-TEST_F(FailoverTest, AFailureDoesNotLengthenARaisedTimeout) {
-  start_cluster({.node_count = 8}).run_for(10 * kSecond);
-  for (const Duration delay : {230, 400}) delay_node(5, delay * kMillisecond);
-  for (const NodeIndex node : {6, 3}) {
-    delay_node(node, 1500 * kMillisecond);
-    get_cluster().run_for(3 * kSecond);
-  }
-  EXPECT_EQ(read_status(7).eviction_count(), 2);
-}
-
-TEST_F(FailoverTest, FailuresDoNotKeepARaisedTimeoutAboveTheirLength) {
-  start_cluster({.node_count = 8}).run_for(10 * kSecond);
-  for (const Duration delay : {230, 400, 700})
-    delay_node(5, delay * kMillisecond);
-  for (int index = 0; index < 4; ++index) {
-    delay_node(5, 1500 * kMillisecond);
-    get_cluster().run_for(4 * kSecond);
-  }
-  EXPECT_GT(read_status(7).eviction_count(), 0);
 }
 
 TEST_F(FailoverTest, ACoordinatorWithoutAQuorumConfirmsNoCommitPoint) {

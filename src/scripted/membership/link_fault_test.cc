@@ -1,12 +1,9 @@
-#include "membership/bulk_ping.h"
 #include "scripted/cluster_fixture.h"
 
 namespace twinwarp::scripted {
 namespace {
 
-using ::testing::Contains;
 using ::testing::ElementsAre;
-using ::testing::HasSubstr;
 using ::testing::IsEmpty;
 using ::testing::SizeIs;
 
@@ -28,7 +25,7 @@ class LinkFaultTest : public ClusterFixture {
   }
 };
 
-TEST_F(LinkFaultTest, ANodeThatCannotTransferATailIsEvictedUntilItCan) {
+TEST_F(LinkFaultTest, ANodeWithoutBulkLanesGetsATailOnItsLiveLanes) {
   // Node 0 coordinates, and both nodes gain LPs of node 5.
   for (const NodeIndex node : {1, 0}) {
     SCOPED_TRACE(::testing::Message() << "node=" << node);
@@ -37,26 +34,8 @@ TEST_F(LinkFaultTest, ANodeThatCannotTransferATailIsEvictedUntilItCan) {
     cluster.stop_nodes({5});
     ASSERT_LT(measure_commit_delay(3), 15 * kSecond);
     expect_steady_progress(3);
-    EXPECT_THAT(list_members(3, pb::Member::EVICTED), ElementsAre(node, 5));
-    EXPECT_THAT(read_status(3).warnings(),
-                Contains(HasSubstr("cannot exchange data")));
-
-    cluster.get_network().heal_links();
-    cluster.run_for(5 * kSecond);
     EXPECT_THAT(list_members(3, pb::Member::EVICTED), ElementsAre(5));
-  }
-}
-
-TEST_F(LinkFaultTest, AFailedBulkCallEvictsTheFaultyEndOfItsLink) {
-  for (const NodeIndex faulty_node : {2, 6}) {
-    ScriptedCluster& cluster = start_cluster({.node_count = 8});
-    cluster.run_for(5 * kSecond);
-    cut_bulk_lanes(faulty_node);
-    send_bulk_ping(cluster.get_service(6).get_messenger(), 2, kSecond,
-                   [](bool has_reply) { EXPECT_FALSE(has_reply); });
-    cluster.run_for(15 * kSecond);
-    expect_steady_progress(3);
-    EXPECT_THAT(list_members(3, pb::Member::EVICTED), ElementsAre(faulty_node));
+    EXPECT_EQ(read_status(3).missing_segment_count(), 0);
   }
 }
 
@@ -68,7 +47,7 @@ TEST_F(LinkFaultTest, ANodeWithoutBulkLanesDelaysNoCommitByAskingToJoin) {
   cluster.start_nodes({3});
   for (int count = 0; count < 30; ++count)
     ASSERT_LT(measure_commit_delay(0), 2 * kSecond);
-  EXPECT_THAT(list_members(0, pb::Member::EVICTED), ElementsAre(3));
+  EXPECT_THAT(list_members(0, pb::Member::EVICTED), IsEmpty());
 }
 
 TEST_F(LinkFaultTest, TheOnlyCopyOfATailIsReadWithoutItsBulkLane) {

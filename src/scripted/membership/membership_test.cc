@@ -5,6 +5,7 @@ namespace {
 
 using ::testing::Contains;
 using ::testing::ElementsAre;
+using ::testing::HasSubstr;
 using ::testing::IsEmpty;
 
 using MembershipTest = ClusterFixture;
@@ -42,13 +43,13 @@ TEST_F(MembershipTest, ThreeConnectedNodesContinueUnderAnyTwoPartialCuts) {
   }
 }
 
-TEST_F(MembershipTest, TwoPartialCutsAndAFullDiskLeaveTheThreeHealthyNodes) {
+TEST_F(MembershipTest, TwoPartialCutsAndAFullDiskLeaveTheOtherNodesActive) {
   ScriptedCluster& cluster = start_cluster();
   cluster.get_disk(4).is_full = true;
   cluster.get_network().cut_links(0, {1, 3});
   cluster.get_network().cut_links(4, {2});
   expect_steady_progress(1);
-  EXPECT_THAT(list_members(1, pb::Member::ACTIVE), ElementsAre(1, 2, 3));
+  EXPECT_THAT(list_members(1, pb::Member::ACTIVE), ElementsAre(0, 1, 2, 3));
 }
 
 // Simulator seed 23164.
@@ -57,49 +58,40 @@ TEST_F(MembershipTest, AReportAboutTheLinkToTheCoordinatorIsRelayed) {
   ScriptedCluster& cluster = start_cluster({.node_count = 14});
   cluster.get_network().cut_links(3, {0, 4});
   expect_steady_progress(7);
-  EXPECT_THAT(list_members(7, pb::Member::EVICTED), ElementsAre(3));
+  EXPECT_THAT(list_members(7, pb::Member::EVICTED), IsEmpty());
 }
 
 // Simulator seed 100721.
-TEST_F(MembershipTest, TheDegradedEndOfABrokenLinkIsEvicted) {
+TEST_F(MembershipTest, TheDegradedEndOfACutLinkIsRelieved) {
   ScriptedCluster& cluster = start_cluster();
   cluster.stop_nodes({4});
   cluster.get_disk(1).is_full = true;
   cluster.get_network().cut_links(1, {2});
-  expect_steady_progress(0);
-  EXPECT_THAT(list_members(0, pb::Member::ACTIVE), ElementsAre(0, 2, 3));
-}
-
-TEST_F(MembershipTest, TheOtherEndReturnsIfTheRemainingOneDegrades) {
-  ScriptedCluster& cluster = start_cluster();
-  cluster.stop_nodes({4});
-  cluster.get_network().cut_links(1, {2});
-  cluster.run_for(10 * kSecond);
-  ASSERT_THAT(list_members(0, pb::Member::ACTIVE), ElementsAre(0, 1, 3));
-  cluster.get_disk(1).is_full = true;
   expect_steady_progress(0);
   EXPECT_THAT(list_members(0, pb::Member::ACTIVE), ElementsAre(0, 2, 3));
 }
 
 // Simulator seed 1013725.
-TEST_F(MembershipTest, ANodeThatIsCutFromManyPeersIsTheOnlyOneEvicted) {
+TEST_F(MembershipTest, CutLinksAreRelayedUntilTheyHeal) {
   ScriptedCluster& cluster = start_cluster({.node_count = 12});
   cluster.get_network().cut_links(5, {3, 4, 6, 7, 8, 9});
   expect_steady_progress(0);
-  EXPECT_THAT(list_members(0, pb::Member::EVICTED), ElementsAre(5));
+  EXPECT_THAT(list_members(0, pb::Member::EVICTED), IsEmpty());
+  EXPECT_THAT(read_status(0).warnings(), Contains(HasSubstr("only through")));
 
+  const std::uint64_t epoch = read_status(0).configuration().epoch();
   cluster.get_network().heal_links();
   cluster.run_for(5 * kSecond);
-  EXPECT_THAT(list_members(0, pb::Member::EVICTED), IsEmpty());
+  EXPECT_THAT(read_status(0).warnings(), IsEmpty());
+  EXPECT_EQ(read_status(0).configuration().epoch(), epoch);
 }
 
 // Simulator seeds 20877 and 22891.
-TEST_F(MembershipTest, ACoordinatorThatReachesOnlyItsQuorumResigns) {
+TEST_F(MembershipTest, ACoordinatorThatReachesOnlyItsQuorumEvictsNobody) {
   ScriptedCluster& cluster = start_cluster({.node_count = 8});
   cluster.get_network().cut_links(0, {5, 6, 7});
   expect_steady_progress(6);
-  EXPECT_NE(cluster.get_service(6).get_configuration().coordinator(), 0);
-  EXPECT_THAT(list_members(6, pb::Member::EVICTED), ElementsAre(0));
+  EXPECT_THAT(list_members(6, pb::Member::EVICTED), IsEmpty());
 }
 
 // Simulator seed 3036.

@@ -159,7 +159,7 @@ TEST_F(CopyReleaseTest, ARequestLoadsMoreLargeSegmentsThanFitAtOnce) {
               testing::Each(Admission::kDuplicate));
 }
 
-TEST_F(CopyReleaseTest, RepairReachesTheLastCopyOnAnEvictedNode) {
+TEST_F(CopyReleaseTest, RepairReachesTheLastCopyAcrossCutLinks) {
   ScriptedCluster& cluster = start_cluster({.node_count = 8});
   ASSERT_TRUE(write_reading(0, 5));
   ASSERT_TRUE(wait_for_commit(0, 35 * kSecond));
@@ -168,7 +168,6 @@ TEST_F(CopyReleaseTest, RepairReachesTheLastCopyOnAnEvictedNode) {
   cluster.get_network().cut_links(7, {5, 6});
   cluster.start_nodes(cluster.list_nodes());
   cluster.run_for(kMinute);
-  ASSERT_FALSE(is_participant(cluster.get_service(3).get_configuration(), 7));
   EXPECT_EQ(read_status(3).missing_segment_count(), 0);
 }
 

@@ -204,7 +204,6 @@ TEST_F(RecoveryTest, ReadsTheOnlyCurrentCopyAcrossACutLink) {
   cluster.get_network().cut_links(7, {5, 6});
   cluster.start_nodes(cluster.list_nodes());
   expect_reading(3, 5);
-  EXPECT_THAT(list_members(3, pb::Member::EVICTED), ElementsAre(7));
 }
 
 TEST_F(RecoveryTest, ADeadNodeAndAnOldDiskBehindACutLinkLoseNothing) {

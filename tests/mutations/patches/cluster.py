@@ -16,12 +16,6 @@ MUTATIONS = [
         "ORIGINAL if (MUTANT) return get_failure_timeout() / 5;",
     ),
     Mutation(
-        "ignore_delays_of_healthy_nodes",
-        "cluster/delay_table.cc",
-        "decaying_maximum * 5 / 2",
-        "MUTANT ? 0 : ORIGINAL",
-    ),
-    Mutation(
         "evict_at_once_after_a_suspension",
         "membership/membership.cc",
         "get_max_input_age() > kLongSuspension",

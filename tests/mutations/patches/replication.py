@@ -4,12 +4,6 @@ from mutations import Mutation
 
 MUTATIONS = [
     Mutation(
-        "repair_without_evicted_nodes",
-        "replication/segment_loader.cc",
-        "if (member.state() != pb::Member::EVICTED) continue;",
-        "ORIGINAL if (MUTANT) continue;",
-    ),
-    Mutation(
         "skip_fsync_of_log",
         "replication/replica_store.cc",
         "  write_start_times_.push_back(",
@@ -33,12 +27,6 @@ MUTATIONS = [
         "control/coordinator_machine.cc",
         "phase_age < kMaxCatchUpWait",
         "ORIGINAL && !MUTANT",
-    ),
-    Mutation(
-        "relieve_without_capacity",
-        "membership/slow_node_detector.cc",
-        "const double utilization = report.max_utilization();",
-        "ORIGINAL if (MUTANT) return true;",
     ),
     Mutation(
         "scale_heartbeat_without_limit",

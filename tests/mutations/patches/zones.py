@@ -22,24 +22,6 @@ MUTATIONS = [
         "ORIGINAL && !MUTANT",
     ),
     Mutation(
-        "probe_only_reported_nodes_of_a_zone",
-        "membership/membership.cc",
-        "void Membership::check_suspected_zones() {",
-        "ORIGINAL if (MUTANT) return;",
-    ),
-    Mutation(
-        "resign_for_links_to_one_zone",
-        "membership/membership.cc",
-        "can_continue_without(covering_zone)",
-        "ORIGINAL && !MUTANT",
-    ),
-    Mutation(
-        "resign_after_every_election",
-        "membership/membership.cc",
-        "can_continue_without(own->nodes)",
-        "ORIGINAL && !MUTANT",
-    ),
-    Mutation(
         "let_the_tiebreaker_coordinate",
         "control/control_node.cc",
         "context_.self.is_tiebreaker()",

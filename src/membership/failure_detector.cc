@@ -1,0 +1,108 @@
+#include "membership/failure_detector.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace twinwarp {
+
+void FailureDetector::suspect_node(NodeIndex node, Duration silence) {
+  if (node == context_.get_index()) return;
+  const Time now = context_.tasks.get_observed_time();
+  const Time start_time = now - std::min(silence, context_.get_running_time() -
+                                                      probes_[node].reply_time);
+  suspicions_.try_emplace(node, Suspicion{start_time})
+      .first->second.update_time = now;
+}
+
+void FailureDetector::forget_old_suspicions() {
+  const Time now = context_.tasks.get_observed_time();
+  std::erase_if(suspicions_, [&](const auto& entry) {
+    return !probes_[entry.first].is_pending &&
+           now - entry.second.update_time > context_.get_silence_timeout();
+  });
+  for (auto& [node, suspicion] : suspicions_) {
+    const Probe& probe = probes_[node];
+    if (!probe.is_pending && context_.get_running_time() - probe.failure_time >
+                                 2 * context_.get_heartbeat_interval()) {
+      suspicion = {suspicion.start_time, suspicion.update_time};
+    }
+  }
+}
+
+std::set<NodeIndex> FailureDetector::list_silent_nodes(
+    Duration duration) const {
+  std::set<NodeIndex> nodes;
+  for (const auto& [node, suspicion] : suspicions_) {
+    if (is_silent(suspicion, duration)) nodes.insert(node);
+  }
+  return nodes;
+}
+
+bool FailureDetector::has_failed(NodeIndex node) const {
+  const auto suspicion = suspicions_.find(node);
+  // The first failure may be that of an old connection or route.
+  return suspicion != suspicions_.end() &&
+         (suspicion->second.failure_count > 1 ||
+          is_silent(suspicion->second, context_.get_eviction_timeout()));
+}
+
+std::set<NodeIndex> FailureDetector::list_suspects() const {
+  std::set<NodeIndex> nodes;
+  for (const auto& [node, suspicion] : suspicions_) nodes.insert(node);
+  return nodes;
+}
+
+bool FailureDetector::is_silent(const Suspicion& suspicion,
+                                Duration duration) const {
+  const Time now = context_.tasks.get_observed_time();
+  return suspicion.first_probe_time && now - suspicion.start_time >= duration &&
+         now - *suspicion.first_probe_time >=
+             context_.get_heartbeat_interval() / 2;
+}
+
+void FailureDetector::probe_suspects() {
+  for (auto& [node, suspicion] : suspicions_) {
+    send_probe(node, false);
+    if (!suspicion.first_probe_time && probes_[node].is_pending)
+      suspicion.first_probe_time = context_.tasks.get_observed_time();
+  }
+}
+
+void FailureDetector::send_probe(NodeIndex node, bool is_evicted) {
+  if (context_.get_running_time() < probes_[node].next_time ||
+      std::exchange(probes_[node].is_pending, true)) {
+    return;
+  }
+  // Many probes at once, on new connections, take longer than one.
+  const Duration backlog =
+      static_cast<Duration>(suspicions_.size()) * kProbeDuration;
+  pb::ProbeRequest request;
+  request.set_is_evicted(is_evicted);
+  request.set_revision_id(get_newest_revision_id(context_.genesis));
+  request.mutable_padding()->resize(kJumboFrameBytes);
+  context_.messenger.call_peer<pb::ProbeReply>(
+      node, Lane::kLive, request, context_.get_eviction_timeout() + backlog,
+      [this, node, backlog, revision_id = request.revision_id()](
+          absl::StatusOr<pb::ProbeReply> reply) {
+        Probe& probe = probes_[node];
+        const Time now = context_.get_running_time();
+        probe.is_pending = false;
+        probe.next_time = now + context_.get_heartbeat_interval() + backlog;
+        if (!reply.ok()) return record_failure(node);
+        if (suspicions_.erase(node) > 0) arrival_time_ = now;
+        probe.member = reply->member();
+        probe.revision_id = revision_id;
+        probe.reply_time = now;
+        highest_epoch_ = std::max(highest_epoch_, reply->epoch());
+      });
+}
+
+void FailureDetector::record_failure(NodeIndex node) {
+  probes_[node].failure_time = context_.get_running_time();
+  const auto suspicion = suspicions_.find(node);
+  if (suspicion == suspicions_.end()) return;
+  suspicion->second.update_time = context_.tasks.get_observed_time();
+  if (++suspicion->second.failure_count == 1) allow_probe(node);
+}
+
+}  // namespace twinwarp

@@ -1,0 +1,74 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <set>
+
+#include "cluster/control.pb.h"
+#include "cluster/node_context.h"
+
+namespace twinwarp {
+
+// Measures the silence of nodes on a control node. A peer's report only raises
+// a suspicion, and the coordinator's own probes decide, so that a faulty
+// reporter harms no other node. See journal/failure-detector.md.
+class FailureDetector {
+ public:
+  struct Probe {
+    // The reply to the last successful probe.
+    pb::Member member;
+    RevisionId revision_id = 0;
+    // Running times.
+    Time reply_time = kInfinitePast;
+    Time failure_time = kInfinitePast;
+    Time next_time = kInfinitePast;
+    bool is_pending = false;
+  };
+
+  explicit FailureDetector(const NodeContext& context) : context_(context) {}
+
+  // `node` has not answered someone for `silence`, which may be negative to
+  // allow it more time. The next reply to a probe ends the suspicion.
+  void suspect_node(NodeIndex node, Duration silence);
+  void forget_suspicion(NodeIndex node) { suspicions_.erase(node); }
+  // For the reports and probes from before this node's election.
+  void forget_old_suspicions();
+  bool is_suspected(NodeIndex node) const { return suspicions_.contains(node); }
+  // Returns the suspects that have left a probe unanswered, and have been
+  // silent for `duration`.
+  std::set<NodeIndex> list_silent_nodes(Duration duration) const;
+  // Whether `node` refuses probes, or has been silent for the eviction timeout.
+  bool has_failed(NodeIndex node) const;
+  std::set<NodeIndex> list_suspects() const;
+
+  void probe_suspects();
+  // Has no effect if a probe is pending or has just ended.
+  void send_probe(NodeIndex node, bool is_evicted);
+  void allow_probe(NodeIndex node) { probes_[node].next_time = kInfinitePast; }
+  const Probe& get_probe(NodeIndex node) const { return probes_[node]; }
+  // The highest epoch that a probed node has acted in.
+  std::uint64_t get_highest_epoch() const { return highest_epoch_; }
+  // The running time at which a suspect last answered.
+  Time get_arrival_time() const { return arrival_time_; }
+
+ private:
+  // Its times are observed times.
+  struct Suspicion {
+    Time start_time = 0;
+    Time update_time = 0;
+    std::optional<Time> first_probe_time = std::nullopt;
+    int failure_count = 0;
+  };
+
+  bool is_silent(const Suspicion& suspicion, Duration duration) const;
+  void record_failure(NodeIndex node);
+
+  const NodeContext& context_;
+  std::map<NodeIndex, Suspicion> suspicions_;
+  mutable std::map<NodeIndex, Probe> probes_;
+  std::uint64_t highest_epoch_ = 0;
+  Time arrival_time_ = kInfinitePast;
+};
+
+}  // namespace twinwarp

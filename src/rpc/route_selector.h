@@ -1,0 +1,98 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <optional>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "base/task_queue.h"
+#include "rpc/peer_route.h"
+
+namespace twinwarp {
+
+// Selects the channel for each peer and lane. If calls stay unanswered while
+// the peer answers on another channel, that becomes a *detour*: a relay for a
+// cut link, or the live lane for another lane that fails. See
+// journal/failure-detector.md.
+class RouteSelector {
+ public:
+  using PingCallback = std::function<void(bool has_reply)>;
+  struct Host {
+    // `is_padded`: the ping needs packets of the full MTU in both directions.
+    std::function<void(Channel, bool is_padded, Duration timeout, PingCallback)>
+        send_ping;
+    // The messages on `previous`, the former channel of `lane`, may be lost.
+    std::function<void(Channel previous, Lane lane)> report_loss;
+    // Makes the peer call adopt_detour, so that both ends switch at once.
+    std::function<void(Channel, Lane lane)> announce_detour;
+  };
+  struct Options {
+    NodeIndex self = 0;
+    // The nodes below this may be relays. 0 disables detours.
+    std::uint32_t node_count = 0;
+    // A detour takes three times this long: for a ping on the current channel,
+    // one on the others, and another on the current one.
+    Duration live_timeout = 0;
+    // For the lanes on which a ping may wait behind a transfer.
+    Duration transfer_timeout = 0;
+  };
+
+  RouteSelector(TaskQueue& tasks, Host host)
+      : tasks_(tasks), host_(std::move(host)) {}
+
+  void set_options(const Options& options) { options_ = options; }
+
+  Channel get_channel(NodeIndex peer, Lane lane) const;
+  // The same for a message that is about to be sent.
+  Channel use_channel(NodeIndex peer, Lane lane);
+  // Returns the peers and lanes whose channel depends on `channel`.
+  std::vector<std::pair<NodeIndex, Lane>> list_users(Channel channel) const;
+  // Returns the peers that are being called, and that two searches have missed.
+  std::vector<NodeIndex> list_unreachable_peers() const;
+  // Names one detour of the live lane, if there is any.
+  std::optional<std::string> describe_detour() const;
+
+  void record_call(NodeIndex peer, Lane lane);
+  void record_reply(Channel channel);
+  // The peer has announced `channel` as its detour for `lane`.
+  void adopt_detour(Channel channel, Lane lane);
+  void tick();
+
+ private:
+  using Key = std::pair<NodeIndex, Lane>;
+
+  // Lasts from a call to the next reply on the current channel.
+  struct Silence {
+    Time next_step_time = 0;
+    std::uint64_t step_count = 0;
+    // A peer that nobody calls any longer is not searched for.
+    Time call_time = 0;
+    // It has answered a ping.
+    std::optional<Channel> alternative = std::nullopt;
+  };
+  struct Detour {
+    Channel channel;
+    Time next_return_time = 0;
+    std::uint64_t use_count = 0;
+  };
+
+  bool is_called(const Silence& silence) const;
+  Duration get_timeout(Lane lane) const;
+  std::vector<PeerRoute> list_detour_routes(NodeIndex peer,
+                                            std::uint64_t attempt) const;
+  void search_alternatives(Key key, std::uint64_t attempt);
+  void record_alternative(Key key, Channel channel);
+  void switch_channel(Key key, Channel channel);
+  void attempt_return(Key key);
+
+  TaskQueue& tasks_;
+  const Host host_;
+  Options options_;
+  std::map<Key, Silence> silences_;
+  std::map<Key, Detour> detours_;
+};
+
+}  // namespace twinwarp
