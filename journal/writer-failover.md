@@ -55,6 +55,19 @@ The worry about it was a storm of retries under overload. Five nodes on one core
 300,000 readings/s (lag over 1 s), three runs each: 0, 11 and 1 retries at 250 ms, and
 0, 6 and 20 at 100 ms. The smoothed latency takes over before the minimum matters.
 
+## The standby
+
+The cluster now replaces a silent primary after 150 ms, so a request must already wait at a live node by then. Both writers send it to the primary's
+*standby* after 25 ms, and to a third node 100 ms later. The Python writer had abandoned each attempt after 500 ms, and refreshed its routing only then.
+
+| Question | Choice | Rejected |
+|---|---|---|
+| The second node | One standby for each primary, also while that is avoided | A random node for each request: each needs a handshake, and registers the hold with the coordinator. |
+| How does a writer learn of new primaries? | Each response names the epoch, and the writer fetches the routing from that node. | Naming the primary, as rule 17 says: a batch may have several. Polling every 0.5 s after a failure, as before: it misses planned moves for 10 s. |
+| Other requests | They still wait 100 ms. | 25 ms for all: a new TLS connection can take that long, and its node would be avoided for 2 s. |
+
+A hold is registered through both trees, and the first reply counts.
+
 ## Backing off did not prevent a collapse
 
 Past the nodes' memory limit for unsealed readings, ingest collapsed, and retries were

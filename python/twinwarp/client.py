@@ -23,7 +23,7 @@ from twinwarp.model import (
     convert_to_nanoseconds,
     parse_time,
 )
-from twinwarp.transport import Transport, create_api_error
+from twinwarp.transport import Routing, Transport, create_api_error
 
 # A node decides a request, or answers 503, within 3 s.
 _ATTEMPT_TIMEOUT_SECONDS = 5.0
@@ -88,6 +88,10 @@ class Client:
 
     def get_routing(self) -> list[Optional[str]]:
         """Returns the URL of each LP's primary, and updates the known nodes."""
+        return self.fetch_routing().primary_urls
+
+    def fetch_routing(self) -> Routing:
+        """Like get_routing, but also returns the epoch and the standbys."""
         routing = self._request_json("GET", "/v1/routing")
         urls = {
             node["index"]: node["url"]
@@ -95,7 +99,11 @@ class Client:
             if node["url"] and node["state"] != "evicted"
         }
         self.transport.set_member_urls(list(urls.values()))
-        return [urls.get(index) for index in routing["lp_primaries"]]
+        primary_urls = [urls.get(index) for index in routing["lp_primaries"]]
+        standby_urls = map(urls.get, routing["lp_standbys"])
+        return Routing(
+            routing["epoch"], primary_urls, dict(zip(primary_urls, standby_urls))
+        )
 
     def get_commit_point(self) -> int:
         return parse_time(self._request_json("GET", "/v1/commit")["commit_point"])

@@ -5,6 +5,7 @@ import math
 import random
 import ssl
 import time
+from dataclasses import dataclass
 from typing import Any, Mapping, NamedTuple, Optional, Sequence
 
 import urllib3
@@ -37,6 +38,26 @@ def _is_timeout(error: Exception) -> bool:
     return isinstance(error, urllib3.exceptions.TimeoutError) and not isinstance(
         error, urllib3.exceptions.NewConnectionError
     )
+
+
+class Routing(NamedTuple):
+    epoch: int
+    # By LP; None for a node without a URL.
+    primary_urls: list[Optional[str]]
+    # By the URL of the primary.
+    standby_urls: dict[Optional[str], Optional[str]]
+
+
+@dataclass
+class RequestProgress:
+    """Lets another thread observe and cancel send_until_decided."""
+
+    # Of the current attempt.
+    url: Optional[str] = None
+    # A response had Retry-After.
+    is_overloaded: bool = False
+    # It then starts no further attempt.
+    is_cancelled: bool = False
 
 
 class _Failure(NamedTuple):
@@ -74,6 +95,9 @@ class Transport:
     def set_member_urls(self, urls: Sequence[str]) -> None:
         self._urls = list(dict.fromkeys([*self._given_urls, *urls]))
 
+    def get_url_count(self) -> int:
+        return len(self._urls)
+
     def close_connections(self) -> None:
         self._pool.clear()
 
@@ -85,7 +109,8 @@ class Transport:
         *,
         timeout: float,
         attempt_timeout: float,
-        preferred_url: Optional[str] = None,
+        preferred_urls: Sequence[Optional[str]] = (),
+        progress: Optional[RequestProgress] = None,
         is_streamed: bool = False,
         retries_overload: bool = False,
         headers: Optional[Mapping[str, str]] = None,
@@ -103,8 +128,9 @@ class Transport:
         overload_timeout = max(attempt_timeout, _OVERLOAD_ATTEMPT_TIMEOUT_SECONDS)
         has_timed_out = False
         rejecting_urls: set[str] = set()
-        while True:
-            url = self._choose_url(preferred_url)
+        progress = progress or RequestProgress()
+        while not progress.is_cancelled:
+            url = progress.url = self._choose_url(preferred_urls)
             retry_after = ""
             is_sent = False
             try:
@@ -150,6 +176,7 @@ class Transport:
                 delay = min(int(retry_after), _MAX_RETRY_AFTER_SECONDS)
                 delay *= random.uniform(1, 1.25)
                 attempt_timeout = overload_timeout
+                progress.is_overloaded = True
                 self._failures.pop(url, None)
             else:
                 self._failures[url] = _Failure(time.monotonic(), _is_timeout(error))
@@ -159,6 +186,12 @@ class Transport:
                 ) from error
             time.sleep(delay)
             delay = min(2 * delay, _MAX_RETRY_DELAY_SECONDS)
+        raise UnavailableError(f"{method} {target} is cancelled")
+
+    def avoid_url(self, url: str) -> None:
+        """Prefers other nodes for a while, or until `url` answers."""
+        is_timeout = self._get_failure(url).is_timeout
+        self._failures[url] = _Failure(time.monotonic(), is_timeout)
 
     def _probe_node(self, url: str) -> None:
         """Raises unless `url` responds, so that a paused node gets no long attempt."""
@@ -178,8 +211,8 @@ class Transport:
     def _get_failure(self, url: str) -> _Failure:
         return self._failures.get(url, _Failure())
 
-    def _choose_url(self, preferred_url: Optional[str]) -> str:
-        for url in filter(None, (preferred_url, self._default_url)):
+    def _choose_url(self, preferred_urls: Sequence[Optional[str]]) -> str:
+        for url in filter(None, (*preferred_urls, self._default_url)):
             failure_time, is_timeout = self._get_failure(url)
             duration = _TIMEOUT_EJECTION_SECONDS if is_timeout else _EJECTION_SECONDS
             if failure_time + duration <= time.monotonic():

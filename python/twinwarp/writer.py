@@ -14,6 +14,7 @@ from urllib.parse import quote
 from twinwarp.backlog import BacklogTracker
 from twinwarp.client import Client
 from twinwarp.errors import RefusedError, TwinwarpError, UnavailableError
+from twinwarp.hedging import HedgedSender
 from twinwarp.model import (
     Instant,
     Reading,
@@ -32,8 +33,6 @@ _MAX_REQUEST_BYTES = 15 << 20
 # A primary with fewer readings in a round gets them through another node.
 _MIN_DIRECT_REQUEST_SIZE = 250
 _PARALLEL_REQUEST_COUNT = 4
-_ATTEMPT_TIMEOUT_SECONDS = 0.5
-_MAX_ATTEMPT_TIMEOUT_SECONDS = 3.5
 _ROUTING_INTERVAL_SECONDS = 10.0
 _ARCHIVE_RETRY_SECONDS = 1.0
 # After a smaller backward step of the clock, default times stay ascending.
@@ -117,15 +116,15 @@ class Writer:
         sensors = client.list_sensors()
         self._sensor_lps = {item["name"]: item["lp"] for item in sensors}
         self._resend_late = resend_late
-        self._primaries = client.get_routing()
+        self._routing = client.fetch_routing()
+        # The last one that a response has named.
+        self._announced_epoch = self._routing.epoch
         self._routing_time = monotonic()
         self._routing_refresh: Optional[Future[None]] = None
         self._main_url: Optional[str] = None
         self._commit_point = 0
         self._watermark = 0
         self._decided_watermark = 0
-        # Of the last request, in seconds.
-        self._latency = 0.0
         # Late readings that are sent again at _archive_retry_time.
         self._unarchived_entries: list[_Entry] = []
         self._archive_retry_time = 0.0
@@ -154,7 +153,12 @@ class Writer:
         self._complete_time = sys.maxsize if follows_clock else 0
 
         watermark = self._advance_watermark(min(time_ns(), self._complete_time))
-        self._send_request([], None, watermark, client.timeout)
+        self._sender = HedgedSender(client.transport, _PARALLEL_REQUEST_COUNT)
+        try:
+            self._send_request([], None, watermark, client.timeout)
+        except BaseException:
+            self._sender.stop_threads()
+            raise
         self._request_pool = WorkerPool(_PARALLEL_REQUEST_COUNT)
         self._routing_pool = WorkerPool(1)
         self._refusal_pool = WorkerPool(1)
@@ -319,6 +323,7 @@ class Writer:
                 self._error = error
                 self._condition.notify_all()
         finally:
+            self._sender.stop_threads()
             for pool in (self._request_pool, self._routing_pool, self._refusal_pool):
                 pool.stop_threads()
 
@@ -426,7 +431,7 @@ class Writer:
 
     def _refresh_routing(self) -> None:
         try:
-            self._primaries = self._client.get_routing()
+            self._routing = self._client.fetch_routing()
         except TwinwarpError as error:
             # Every node forwards, so an old routing only costs time.
             _LOGGER.warning("the routing is not refreshed: %s", error)
@@ -434,12 +439,13 @@ class Writer:
     def _partition_by_primary(
         self, entries: list[_Entry]
     ) -> list[tuple[list[_Entry], Optional[str]]]:
-        if self._main_url not in self._primaries:
+        primary_urls = self._routing.primary_urls
+        if self._main_url not in primary_urls:
             self._main_url = None
         groups: dict[Optional[str], list[_Entry]] = {self._main_url: []}
         for entry in entries:
             lp = self._sensor_lps.get(entry.reading.sensor, 0)
-            groups.setdefault(self._primaries[lp], []).append(entry)
+            groups.setdefault(primary_urls[lp], []).append(entry)
         self._main_url = max(groups, key=lambda url: len(groups[url]))
         for url in list(groups):
             if url != self._main_url and len(groups[url]) < _MIN_DIRECT_REQUEST_SIZE:
@@ -467,25 +473,18 @@ class Writer:
             }
         )
         readings = b",".join(entry.encoded for entry in entries)
-        start_time = monotonic()
-        response = self._client.transport.send_until_decided(
-            "POST",
+        response = self._sender.post_until_decided(
             "/v1/readings",
             b'%s,"readings":[%s]}' % (header[:-1].encode(), readings),
-            timeout=timeout,
-            attempt_timeout=min(
-                max(_ATTEMPT_TIMEOUT_SECONDS, 3 * self._latency),
-                _MAX_ATTEMPT_TIMEOUT_SECONDS,
-            ),
-            preferred_url=url,
-            retries_overload=True,
-            headers=self._create_flow_headers(entries, watermark),
+            self._create_flow_headers(entries, watermark),
+            (url, self._routing.standby_urls.get(url)),
+            timeout,
         )
         if watermark is not None:
             self._decided_watermark = watermark
-        self._latency = monotonic() - start_time
-        if self._latency > _ATTEMPT_TIMEOUT_SECONDS:
-            # The placement has probably changed.
+        epoch = int(response.headers.get("Twinwarp-Epoch", self._routing.epoch))
+        if epoch not in (self._routing.epoch, self._announced_epoch):
+            self._announced_epoch = epoch
             self._routing_time = -math.inf
         result = json.loads(response.data)
         if commit_point := result.get("commit_point"):

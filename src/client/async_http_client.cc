@@ -234,10 +234,14 @@ class AsyncHttpClient::Connection
     const std::string_view retry_after = response[http::field::retry_after];
     std::uint16_t retry_seconds = 0;
     std::from_chars(retry_after.begin(), retry_after.end(), retry_seconds);
+    const std::string_view epoch_text = response["Twinwarp-Epoch"];
+    std::uint64_t epoch = 0;
+    std::from_chars(epoch_text.begin(), epoch_text.end(), epoch);
     std::exchange(done_, nullptr)(
         ClientResponse{.status = static_cast<int>(response.result_int()),
                        .body = std::move(response.body()),
-                       .retry_after = retry_seconds * kSecond});
+                       .retry_after = retry_seconds * kSecond,
+                       .epoch = epoch});
   }
 
   void handle_error(const error_code& error) {

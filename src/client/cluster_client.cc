@@ -18,11 +18,9 @@ constexpr Duration kAttemptTimeout = 10 * kSecond;
 // still a better choice than one that does not respond.
 constexpr Duration kTimeoutEjectionDuration = 2 * kSecond;
 constexpr Duration kErrorEjectionDuration = 200 * kMillisecond;
-// Routing is fetched at the short interval while the placement is likely to
-// change, which is for kFailoverDuration after a failed attempt.
+// Routing is fetched at the short interval while it is unknown or doubtful.
 constexpr Duration kShortRoutingInterval = 500 * kMillisecond;
 constexpr Duration kLongRoutingInterval = 10 * kSecond;
-constexpr Duration kFailoverDuration = 3 * kSecond;
 constexpr Duration kIdleConnectionTimeout = 30 * kSecond;
 constexpr RetryPolicy kRequestRetryPolicy{.initial_delay = 5 * kMillisecond,
                                           .max_delay = 100 * kMillisecond};
@@ -66,11 +64,7 @@ class ClusterClient::HedgedRequest final : public PendingRequest {
         request_(std::move(request)),
         done_(std::move(done)),
         timer_(client.io_context_),
-        hedge_delay_(std::max(
-            client.options_.hedge_delay,
-            SteadyClock::now() < client.overload_end_time_
-                ? kOverloadHedgeDelay
-                : std::min(4 * client.smoothed_latency_, kMaxHedgeDelay))),
+        hedge_delay_(get_hedge_delay(client.options_.hedge_delay)),
         transfer_delay_(std::ssize(request_.body) * kHedgeDelayPerByte) {
     // Only a cluster on loopback addresses has no TLS.
     if (request_.allows_compression &&
@@ -79,7 +73,8 @@ class ClusterClient::HedgedRequest final : public PendingRequest {
     }
   }
 
-  void start_attempt(Endpoint endpoint) {
+  // If it is usable, `standby` gets the next attempt, and sooner than others.
+  void start_attempt(Endpoint endpoint, std::optional<Endpoint> standby = {}) {
     // The oldest attempt is kept: on a slow cluster it finishes first.
     if (attempts_.size() == kMaxAttemptCount) {
       attempts_.erase(std::next(attempts_.begin()));
@@ -91,7 +86,10 @@ class ClusterClient::HedgedRequest final : public PendingRequest {
         request_, [this, attempt](absl::StatusOr<ClientResponse> response) {
           handle_response(attempt, std::move(response));
         });
-    schedule_attempt(hedge_delay_ + transfer_delay_);
+    standby_ = standby;
+    schedule_attempt((standby ? get_hedge_delay(client_.options_.standby_delay)
+                              : hedge_delay_) +
+                     transfer_delay_);
   }
 
  private:
@@ -100,6 +98,13 @@ class ClusterClient::HedgedRequest final : public PendingRequest {
     std::unique_ptr<AsyncHttpClient> connection;
     SteadyClock::time_point start_time;
   };
+
+  Duration get_hedge_delay(Duration min_delay) const {
+    return std::max(min_delay, SteadyClock::now() < client_.overload_end_time_
+                                   ? kOverloadHedgeDelay
+                                   : std::min(4 * client_.smoothed_latency_,
+                                              kMaxHedgeDelay));
+  }
 
   // The cluster is overloaded, so another node would only add a hop.
   void back_off(Endpoint endpoint, Duration retry_after) {
@@ -126,7 +131,8 @@ class ClusterClient::HedgedRequest final : public PendingRequest {
         hedge_delay_ +=
             std::min(hedge_delay_, kMaxHedgeDelay - hedge_delay_) / 8;
       }
-      const Endpoint next = endpoint ? *endpoint : client_.choose_endpoint();
+      const Endpoint next =
+          endpoint ? *endpoint : client_.choose_endpoint(standby_);
       // Each further connection costs the only known node a handshake.
       if (!attempts_.empty() && attempts_.back().endpoint == next) {
         hedge_delay_ = std::max(hedge_delay_, kMaxHedgeDelay);
@@ -169,6 +175,7 @@ class ClusterClient::HedgedRequest final : public PendingRequest {
     const Duration latency = (SteadyClock::now() - attempt.start_time).count();
     client_.smoothed_latency_ += (latency - client_.smoothed_latency_) / 64;
     client_.endpoints_[attempt.endpoint].ejected_until = {};
+    client_.record_epoch(attempt.endpoint, response.ok() ? response->epoch : 0);
     attempts_.clear();
     timer_token_.reset();
     timer_.cancel();
@@ -180,6 +187,7 @@ class ClusterClient::HedgedRequest final : public PendingRequest {
   ClientRequest request_;
   Callback<ClientResponse> done_;
   std::list<Attempt> attempts_;
+  std::optional<Endpoint> standby_;
   std::set<Endpoint> rejecting_endpoints_;
   boost::asio::steady_timer timer_;
   std::shared_ptr<bool> timer_token_;
@@ -217,7 +225,9 @@ ClusterClient::Endpoint ClusterClient::find_lp_primary(std::uint32_t lp) const {
   return lp < lp_primaries_.size() ? lp_primaries_[lp] : 0;
 }
 
-ClusterClient::Endpoint ClusterClient::choose_endpoint() {
+ClusterClient::Endpoint ClusterClient::choose_endpoint(
+    std::optional<Endpoint> preferred) {
+  if (preferred && is_usable(*preferred)) return *preferred;
   const Endpoint first = random_() % endpoints_.size();
   Endpoint least_recently_ejected = first;
   for (std::size_t offset = 0; offset < endpoints_.size(); ++offset) {
@@ -235,7 +245,17 @@ std::unique_ptr<PendingRequest> ClusterClient::send_until_decided(
     Endpoint endpoint, ClientRequest request, Callback<ClientResponse> done) {
   auto pending = std::make_unique<HedgedRequest>(*this, std::move(request),
                                                  std::move(done));
-  pending->start_attempt(is_usable(endpoint) ? endpoint : choose_endpoint());
+  pending->start_attempt(choose_endpoint(endpoint));
+  return pending;
+}
+
+std::unique_ptr<PendingRequest> ClusterClient::send_to_primary(
+    Endpoint primary, ClientRequest request, Callback<ClientResponse> done) {
+  const std::optional<Endpoint> standby = endpoints_[primary].standby;
+  auto pending = std::make_unique<HedgedRequest>(*this, std::move(request),
+                                                 std::move(done));
+  pending->start_attempt(
+      is_usable(primary) ? primary : choose_endpoint(standby), standby);
   return pending;
 }
 
@@ -252,9 +272,8 @@ bool ClusterClient::is_usable(Endpoint endpoint) const {
 }
 
 void ClusterClient::eject_endpoint(Endpoint endpoint, Duration duration) {
-  last_failure_time_ = SteadyClock::now();
   endpoints_[endpoint].ejected_until =
-      last_failure_time_ + nanoseconds(duration);
+      SteadyClock::now() + nanoseconds(duration);
 }
 
 std::unique_ptr<AsyncHttpClient> ClusterClient::acquire_connection(
@@ -287,19 +306,25 @@ void ClusterClient::handle_maintenance_tick() {
   }
   const bool is_routing_due =
       routing_epoch_ == 0 || lower_epoch_count_ > 0 ||
-      now < last_failure_time_ + nanoseconds(kFailoverDuration) ||
       now > routing_time_ + nanoseconds(kLongRoutingInterval);
-  if (is_routing_due && !routing_request_) refresh_routing();
+  if (is_routing_due && !routing_request_) refresh_routing(choose_endpoint());
   maintenance_timer_.expires_after(nanoseconds(kShortRoutingInterval));
   maintenance_timer_.async_wait([this](boost::system::error_code error) {
     if (!error) handle_maintenance_tick();
   });
 }
 
-void ClusterClient::refresh_routing() {
+void ClusterClient::record_epoch(Endpoint endpoint, std::uint64_t epoch) {
+  if (epoch != 0 && routing_epoch_ != 0 && epoch != routing_epoch_ &&
+      epoch != std::exchange(announced_epoch_, epoch)) {
+    refresh_routing(endpoint);
+  }
+}
+
+void ClusterClient::refresh_routing(Endpoint endpoint) {
   routing_time_ = SteadyClock::now();
   routing_request_ = send_until_decided(
-      choose_endpoint(), {.target = "/v1/routing"},
+      endpoint, {.target = "/v1/routing"},
       [this](const absl::StatusOr<ClientResponse>& response) {
         routing_request_.reset();
         // Without routing every node still forwards, so errors are not fatal.
@@ -325,8 +350,11 @@ void ClusterClient::apply_routing(const Routing& routing) {
     node_endpoints.push_back(endpoint);
   }
   lp_primaries_.clear();
-  for (const std::size_t primary : routing.lp_primaries) {
-    lp_primaries_.push_back(node_endpoints[primary]);
+  for (std::size_t lp = 0; lp < routing.lp_primaries.size(); ++lp) {
+    const Endpoint primary = node_endpoints[routing.lp_primaries[lp]];
+    const Endpoint standby = node_endpoints[routing.lp_standbys[lp]];
+    lp_primaries_.push_back(primary);
+    if (standby != primary) endpoints_[primary].standby = standby;
   }
 }
 

@@ -6,6 +6,7 @@
 #include <chrono>
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <random>
 #include <string>
 #include <string_view>
@@ -25,6 +26,8 @@ struct ClusterClientOptions {
   // The minimum wait for a response before a request is also sent to another
   // node. See journal/writer-failover.md.
   Duration hedge_delay = 100 * kMillisecond;
+  // The same before a request to a primary is also sent to its standby.
+  Duration standby_delay = 25 * kMillisecond;
 };
 
 // Whether a node has refused the token, or has an invalid URL or certificate.
@@ -66,8 +69,9 @@ class ClusterClient {
   Endpoint find_primary(std::string_view sensor) const;
   Endpoint find_lp_primary(std::uint32_t lp) const;
 
-  // Returns a random endpoint, avoiding those that failed recently.
-  Endpoint choose_endpoint();
+  // Returns `preferred` or a random endpoint, avoiding those that failed
+  // recently.
+  Endpoint choose_endpoint(std::optional<Endpoint> preferred = {});
 
   // Sends `request` to `endpoint`, and to other nodes after a connection
   // failure, a status of 429 or 5xx, a rejection that is not final, or a slow
@@ -75,6 +79,10 @@ class ClusterClient {
   // this call.
   [[nodiscard]] std::unique_ptr<PendingRequest> send_until_decided(
       Endpoint endpoint, ClientRequest request, Callback<ClientResponse> done);
+
+  // Likewise, but the second node is the standby of `primary`.
+  [[nodiscard]] std::unique_ptr<PendingRequest> send_to_primary(
+      Endpoint primary, ClientRequest request, Callback<ClientResponse> done);
 
   // The number of attempts after the first, over all requests.
   std::uint64_t get_retry_count() const { return retry_count_; }
@@ -95,6 +103,8 @@ class ClusterClient {
     // False for a node that the cluster has evicted.
     bool is_active = true;
     SteadyClock::time_point ejected_until;
+    // Of one of the LPs of which it is the primary.
+    std::optional<Endpoint> standby;
     std::vector<IdleConnection> idle_connections;
   };
 
@@ -105,7 +115,9 @@ class ClusterClient {
   void release_connection(Endpoint endpoint,
                           std::unique_ptr<AsyncHttpClient> connection);
   void handle_maintenance_tick();
-  void refresh_routing();
+  // `endpoint` has sent `epoch` in a response.
+  void record_epoch(Endpoint endpoint, std::uint64_t epoch);
+  void refresh_routing(Endpoint endpoint);
   void apply_routing(const Routing& routing);
 
   boost::asio::io_context& io_context_;
@@ -115,13 +127,14 @@ class ClusterClient {
   SensorLps sensor_lps_;
   std::vector<Endpoint> lp_primaries_;
   std::uint64_t routing_epoch_ = 0;
+  // The last one for which record_epoch has fetched the routing.
+  std::uint64_t announced_epoch_ = 0;
   // Of consecutive routings with an epoch below routing_epoch_.
   int lower_epoch_count_ = 0;
   std::minstd_rand random_{std::random_device()()};
   Duration smoothed_latency_ = 0;
   std::uint64_t retry_count_ = 0;
   absl::Status last_error_;
-  SteadyClock::time_point last_failure_time_ = SteadyClock::time_point::min();
   SteadyClock::time_point overload_end_time_;
   SteadyClock::time_point routing_time_;
   boost::asio::steady_timer maintenance_timer_;

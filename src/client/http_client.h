@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdint>
 #include <functional>
 #include <map>
 #include <memory>
@@ -28,6 +29,8 @@ struct ClientResponse {
   std::string body;
   // 0 without a Retry-After header in seconds.
   Duration retry_after = 0;
+  // 0 without a Twinwarp-Epoch header.
+  std::uint64_t epoch = 0;
 };
 
 // Returns OK for a 2xx response, and otherwise the server's error message with

@@ -196,7 +196,7 @@ void ReadingWriter::send_request(Request& request,
     message.headers = {{"Twinwarp-Source", encode_url_component(source_)},
                        {"Twinwarp-Oldest-Time", std::to_string(oldest_time)}};
   }
-  request.pending = client_.send_until_decided(
+  request.pending = client_.send_to_primary(
       request.endpoint, std::move(message),
       [this, &request, start_time = std::chrono::steady_clock::now()](
           const absl::StatusOr<ClientResponse>& response) {

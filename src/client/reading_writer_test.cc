@@ -71,6 +71,7 @@ class MockNode {
             response.set(http::field::retry_after,
                          std::to_string(answer->retry_after / kSecond));
           }
+          response.set("Twinwarp-Epoch", std::to_string(answer->epoch));
           response.prepare_payload();
           http::write(connection.socket, response, error);
           read_request(connection);
@@ -132,7 +133,7 @@ class ReadingWriterTest : public testing::Test {
     const json result = {{"accepted", body["readings"].size()},
                          {"duplicates", 0},
                          {"refused", json::array()}};
-    return ClientResponse{200, result.dump()};
+    return ClientResponse{200, result.dump(), 0, placement["epoch"]};
   }
 
   // Adds the times 1 to `count` in random order, and flushes them.
@@ -159,7 +160,8 @@ class ReadingWriterTest : public testing::Test {
   std::optional<ReadingWriter> writer;
   // 0 means no response.
   std::function<int(int node)> choose_status;
-  json placement = {{"epoch", 2}, {"lp_primaries", {0, 1}}};
+  json placement = {
+      {"epoch", 2}, {"lp_primaries", {0, 1}}, {"lp_standbys", {1, 0}}};
   Duration retry_after = 0;
   std::mt19937 random{1};
   std::set<Time> undelivered_times;
@@ -168,7 +170,7 @@ class ReadingWriterTest : public testing::Test {
 };
 
 TEST_F(ReadingWriterTest, RoutingFollowsARestoreToALowerEpoch) {
-  placement = {{"epoch", 1}, {"lp_primaries", {1, 0}}};
+  placement.update({{"epoch", 1}, {"lp_primaries", {1, 0}}});
   choose_status = [](int node) { return node == 0 ? 200 : 503; };
   ASSERT_TRUE(write_readings(2).ok());
 
@@ -177,6 +179,42 @@ TEST_F(ReadingWriterTest, RoutingFollowsARestoreToALowerEpoch) {
   }
 
   EXPECT_EQ(client->find_primary("s0"), 1);
+}
+
+TEST_F(ReadingWriterTest, ANewEpochInAResponseRefreshesTheRouting) {
+  placement.update({{"epoch", 3}, {"lp_primaries", {1, 0}}});
+  choose_status = [](int /*node*/) { return 200; };
+  ASSERT_TRUE(write_readings(2).ok());
+
+  bool has_routing = false;
+  client->await_routing([&] { has_routing = true; });
+  while (!has_routing) io_context.run_one();
+
+  EXPECT_EQ(client->find_primary("s0"), 1);
+}
+
+TEST_F(ReadingWriterTest, TheStandbyReplacesAnUnresponsivePrimary) {
+  for (int index = 2; index < 8; ++index) {
+    nodes.emplace_back(io_context, [this, index](const auto& request) {
+      return handle_request(index, request);
+    });
+  }
+  placement["lp_standbys"] = {5, 5};
+  ClusterClient standby_client(
+      io_context, {.urls = {nodes.front().get_url()}, .hedge_delay = kMinute});
+  standby_client.start_routing({{"s0", 0}, {"s1", 1}});
+  while (standby_client.find_primary("s1") == 0) io_context.run_one();
+  writer.emplace(standby_client, "test", [](const WriteResult&) {});
+  std::vector<int> asked_nodes;
+  choose_status = [&](int node) {
+    asked_nodes.push_back(node);
+    return node == 1 ? 0 : 200;
+  };
+
+  EXPECT_TRUE(write_readings(2).ok());
+
+  EXPECT_EQ(asked_nodes, (std::vector{1, 5}));
+  writer.reset();
 }
 
 TEST_F(ReadingWriterTest, WatermarkNeverPassesAnUndeliveredReading) {

@@ -22,6 +22,13 @@ absl::StatusOr<Routing> parse_routing(const std::string& body) try {
   for (const std::uint64_t primary : document["lp_primaries"]) {
     routing.lp_primaries.push_back(positions[primary]);
   }
+  for (const std::uint64_t standby : document["lp_standbys"]) {
+    routing.lp_standbys.push_back(positions[standby]);
+  }
+  if (routing.lp_standbys.size() != routing.lp_primaries.size()) {
+    return absl::InternalError(
+        "GET /v1/routing has lp_standbys and lp_primaries of different sizes");
+  }
   return routing;
 } catch (const simdjson::simdjson_error& error) {
   return absl::InternalError(

@@ -24,6 +24,8 @@ struct Routing {
   std::vector<Node> nodes;
   // For each LP, an index into `nodes`; 0 if its primary has no URL.
   std::vector<std::size_t> lp_primaries;
+  // Likewise for a replica that may replace the primary.
+  std::vector<std::size_t> lp_standbys;
 };
 
 absl::StatusOr<Routing> parse_routing(const std::string& body);

@@ -13,20 +13,12 @@ namespace twinwarp {
 
 HoldRegistrar::HoldRegistrar(const NodeContext& context, ClusterView& view,
                              const ClusterClock& clock)
-    : context_(context),
-      view_(view),
-      clock_(clock),
-      queued_([](Holds& total, Holds part) {
-        std::ranges::move(part.entries, std::back_inserter(total.entries));
-        std::ranges::move(part.waiters, std::back_inserter(total.waiters));
-      }) {
-  context.messenger.register_service<
-      pb::RelayedHolds, pb::HoldReply>([this](Peer, pb::RelayedHolds& request,
-                                              Callback<pb::HoldReply> reply) {
-    const auto& entries = request.holds().entries();
-    queued_.add_part({{entries.begin(), entries.end()}, {std::move(reply)}});
-    send_request();
-  });
+    : context_(context), view_(view), clock_(clock) {
+  context.messenger.register_service<pb::RelayedHolds, pb::HoldReply>(
+      [this](Peer, pb::RelayedHolds& request, Callback<pb::HoldReply> reply) {
+        const auto& entries = request.holds().entries();
+        queue_holds(0, {{entries.begin(), entries.end()}, {std::move(reply)}});
+      });
 }
 
 RequestArrival HoldRegistrar::describe_arrival(Duration age) const {
@@ -110,17 +102,26 @@ void HoldRegistrar::register_source(const pb::HoldRequest::Entry& entry,
     }
     done(reply->source_version());
   };
-  queued_.add_part({{entry}, {handle_reply}});
   context_.tasks.schedule_timer(timeout, [handle_reply] {
     handle_reply(
         absl::UnavailableError("the coordinator did not answer in time"));
   });
-  send_request();
+  // The first reply counts, or else the last error.
+  const std::size_t tree_count = std::max<std::size_t>(view_.parents.size(), 1);
+  const auto pending_count = std::make_shared<std::size_t>(tree_count);
+  const auto handle_first_reply =
+      [handle_reply,
+       pending_count](const absl::StatusOr<pb::HoldReply>& reply) {
+        if (--*pending_count == 0 || reply.ok()) handle_reply(reply);
+      };
+  for (std::size_t tree = 0; tree < tree_count; ++tree)
+    queue_holds(tree, {{entry}, {handle_first_reply}});
 }
 
 void HoldRegistrar::start_epoch() {
   replied_source_version_ = 0;
-  finish_request(absl::UnavailableError("new epoch"));
+  for (std::size_t tree = 0; tree < uplinks_.size(); ++tree)
+    finish_request(tree, absl::UnavailableError("new epoch"));
 }
 
 bool HoldRegistrar::is_hold_known(const std::string& source) const {
@@ -181,33 +182,46 @@ bool HoldRegistrar::must_store_watermark(const std::string& source,
                            context_.get_settings());
 }
 
-void HoldRegistrar::send_request() {
-  if (!sent_waiters_.empty() || !queued_.has_parts()) return;
-  Holds holds = queued_.take_total();
-  sent_waiters_ = std::move(holds.waiters);
+void HoldRegistrar::queue_holds(std::size_t tree, Holds holds) {
+  Holds& queued = uplinks_.at(tree).queued;
+  std::ranges::move(holds.entries, std::back_inserter(queued.entries));
+  std::ranges::move(holds.waiters, std::back_inserter(queued.waiters));
+  send_request(tree);
+}
+
+void HoldRegistrar::send_request(std::size_t tree) {
+  Uplink& uplink = uplinks_.at(tree);
+  if (!uplink.sent_waiters.empty() || uplink.queued.waiters.empty()) return;
+  Holds holds = std::exchange(uplink.queued, {});
+  uplink.sent_waiters = std::move(holds.waiters);
   pb::RelayedHolds request;
   request.mutable_holds()->mutable_entries()->Add(holds.entries.begin(),
                                                   holds.entries.end());
   if (!view_.is_connected) {
-    return finish_request(absl::UnavailableError(fmt::format(
-        "node {} cannot reach the coordinator", context_.get_index())));
+    return finish_request(tree, absl::UnavailableError(fmt::format(
+                                    "node {} cannot reach the coordinator",
+                                    context_.get_index())));
   }
-  const auto call_parent = [this](const auto& message) {
+  const auto call_node = [&](NodeIndex node, const auto& message) {
     context_.messenger.call_peer<pb::HoldReply>(
-        view_.parents.empty() ? context_.get_index() : view_.parents.front(),
-        Lane::kLive, message, 2 * context_.get_call_timeout(),
-        [this, id = request_id_](const absl::StatusOr<pb::HoldReply>& reply) {
-          if (id == request_id_) finish_request(reply);
+        node, Lane::kLive, message, 2 * context_.get_call_timeout(),
+        [this, tree,
+         id = uplink.request_id](const absl::StatusOr<pb::HoldReply>& reply) {
+          if (id == uplinks_.at(tree).request_id) finish_request(tree, reply);
         });
   };
-  if (view_.parents.empty()) return call_parent(request.holds());
-  call_parent(request);
+  if (view_.parents.empty())
+    return call_node(context_.get_index(), request.holds());
+  // A new epoch may have left this node only one parent.
+  call_node(view_.parents[tree % view_.parents.size()], request);
 }
 
-void HoldRegistrar::finish_request(const absl::StatusOr<pb::HoldReply>& reply) {
-  ++request_id_;
-  for (const auto& done : std::exchange(sent_waiters_, {})) done(reply);
-  send_request();
+void HoldRegistrar::finish_request(std::size_t tree,
+                                   const absl::StatusOr<pb::HoldReply>& reply) {
+  Uplink& uplink = uplinks_.at(tree);
+  ++uplink.request_id;
+  for (const auto& done : std::exchange(uplink.sent_waiters, {})) done(reply);
+  send_request(tree);
 }
 
 }  // namespace twinwarp

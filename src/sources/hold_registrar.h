@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <map>
 #include <string>
@@ -8,7 +9,6 @@
 #include "clock/cluster_clock.h"
 #include "cluster/cluster_view.h"
 #include "cluster/node_context.h"
-#include "rpc/reduction.h"
 #include "sources/request_arrival.h"
 
 namespace twinwarp {
@@ -61,6 +61,13 @@ class HoldRegistrar {
     std::vector<Callback<pb::HoldReply>> waiters;
   };
 
+  // The requests through one parent. One is outstanding at a time.
+  struct Uplink {
+    std::uint64_t request_id = 0;
+    std::vector<Callback<pb::HoldReply>> sent_waiters;
+    Holds queued;
+  };
+
   struct Renewal {
     // The monotonic time of the holder's last current watermark at this node.
     Time monotonic_time = 0;
@@ -74,8 +81,11 @@ class HoldRegistrar {
   // The total of this process's suspensions.
   Duration get_suspended_duration() const;
   std::uint64_t get_source_version() const;
-  void send_request();
-  void finish_request(const absl::StatusOr<pb::HoldReply>& reply);
+  // `tree` is an index into ClusterView::parents.
+  void queue_holds(std::size_t tree, Holds holds);
+  void send_request(std::size_t tree);
+  void finish_request(std::size_t tree,
+                      const absl::StatusOr<pb::HoldReply>& reply);
 
   const NodeContext& context_;
   ClusterView& view_;
@@ -83,10 +93,7 @@ class HoldRegistrar {
   std::map<std::string, Renewal> renewals_;
   // The highest of this epoch's replies, which may overtake the waves.
   std::uint64_t replied_source_version_ = 0;
-  // One request is outstanding at a time.
-  std::uint64_t request_id_ = 0;
-  std::vector<Callback<pb::HoldReply>> sent_waiters_;
-  Reduction<Holds> queued_;
+  std::array<Uplink, 2> uplinks_;
 };
 
 }  // namespace twinwarp

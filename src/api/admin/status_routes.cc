@@ -248,12 +248,15 @@ json describe_routing(const pb::Configuration& configuration) {
     nodes.push_back(describe_member(member));
   }
   json primaries = json::array();
+  json standbys = json::array();
   for (const pb::LpPlacement& lp : configuration.lps()) {
     primaries.push_back(lp.replicas(0));
+    standbys.push_back(lp.replicas(1 % lp.replicas_size()));
   }
   return {{"epoch", configuration.epoch()},
           {"nodes", std::move(nodes)},
-          {"lp_primaries", std::move(primaries)}};
+          {"lp_primaries", std::move(primaries)},
+          {"lp_standbys", std::move(standbys)}};
 }
 
 // Every gateway polls the routing, so it is serialized once for each epoch.

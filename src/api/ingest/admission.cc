@@ -320,20 +320,24 @@ void ReadingAdmission::submit_request(IngestRequest request,
 
 void ReadingAdmission::handle_request(IngestRequest request,
                                       const Responder& responder) {
-  submit_request(std::move(request),
-                 responder.on_result<IngestOutcome>(
-                     [this, responder](IngestOutcome outcome) {
-                       const bool is_cpu_intensive =
-                           outcome.refusals.size() > kMaxInlineRefusalCount;
-                       workers_.run_task_if_cpu_intensive(
-                           is_cpu_intensive,
-                           [outcome = std::move(outcome)] {
-                             return create_ingest_response(outcome);
-                           },
-                           [responder](HttpResponse response) {
-                             responder.send_response(std::move(response));
-                           });
-                     }));
+  submit_request(
+      std::move(request),
+      responder.on_result<IngestOutcome>(
+          [this, responder](IngestOutcome outcome) {
+            const bool is_cpu_intensive =
+                outcome.refusals.size() > kMaxInlineRefusalCount;
+            workers_.run_task_if_cpu_intensive(
+                is_cpu_intensive,
+                [outcome = std::move(outcome)] {
+                  return create_ingest_response(outcome);
+                },
+                [this, responder](HttpResponse response) {
+                  response.headers.emplace_back(
+                      "Twinwarp-Epoch",
+                      std::to_string(service_.get_configuration().epoch()));
+                  responder.send_response(std::move(response));
+                });
+          }));
 }
 
 void ReadingAdmission::start_phase(

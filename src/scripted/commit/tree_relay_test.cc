@@ -107,7 +107,7 @@ class StalledRelayTest : public ClusterFixture,
                          public ::testing::WithParamInterface<NodeIndex> {};
 INSTANTIATE_TEST_SUITE_P(Relays, StalledRelayTest, ::testing::Values(11, 12));
 
-TEST_P(StalledRelayTest, DelaysNeitherWavesNorWatermarksNorRefusals) {
+TEST_P(StalledRelayTest, DelaysNeitherWavesNorWatermarksNorRefusalsNorHolds) {
   constexpr Duration kStep = 35 * kMillisecond;
   ClusterOptions options{.node_count = 13};
   options.settings.set_lateness(0);
@@ -125,6 +125,9 @@ TEST_P(StalledRelayTest, DelaysNeitherWavesNorWatermarksNorRefusals) {
   const auto late = submit_batch(2, {.readings = {{time + 2, 2}}});
   EXPECT_EQ(cluster.wait_for_result(late, kStep).value().admissions.at(0),
             Admission::kTooLate);
+  const auto registration =
+      submit_batch(1, {.source = "other", .watermark = cluster.get_time()});
+  EXPECT_TRUE(cluster.wait_for_result(registration, kStep).ok());
 }
 
 }  // namespace

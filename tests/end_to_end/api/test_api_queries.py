@@ -200,6 +200,7 @@ def test_status_and_routing_name_three_replicas_of_each_lp(line_api):
     routing = line_api.get_json("/v1/routing", node=4)
     if routing["epoch"] == status["epoch"]:
         assert routing["lp_primaries"] == [lp["replicas"][0] for lp in status["lps"]]
+        assert routing["lp_standbys"] == [lp["replicas"][1] for lp in status["lps"]]
 
 
 @pytest.mark.parametrize(

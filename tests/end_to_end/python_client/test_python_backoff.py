@@ -23,7 +23,8 @@ class OverloadedNode(BaseHTTPRequestHandler):
     def do_GET(self):
         node = {"index": 0, "url": self.server.url, "state": "active"}
         sensors = [{"name": "s", "lp": 0}]
-        self.send_json(200, {"sensors": sensors, "nodes": [node], "lp_primaries": [0]})
+        routing = {"epoch": 1, "lp_primaries": [0], "lp_standbys": [0]}
+        self.send_json(200, {"sensors": sensors, "nodes": [node]} | routing)
 
     def do_DELETE(self):
         self.send_response(204)

@@ -22,6 +22,7 @@ pytestmark = pytest.mark.long_running
 class MockHandler(BaseHTTPRequestHandler):
     def send_json(self, status, body):
         self.send_response(status)
+        self.send_header("Twinwarp-Epoch", self.server.catalog["epoch"])
         self.end_headers()
         self.wfile.write(json.dumps(body).encode())
 
@@ -54,9 +55,11 @@ class MockHandler(BaseHTTPRequestHandler):
 
 @pytest.fixture
 def nodes():
-    """Three nodes that share `requests`. The first is the primary."""
+    """Three nodes that share `requests`. The first is the primary, the last its
+    standby."""
     servers = [ThreadingHTTPServer(("127.0.0.1", 0), MockHandler) for _ in range(3)]
-    catalog = {"sensors": [{"name": "s", "lp": 0}], "nodes": [], "lp_primaries": [0]}
+    catalog = {"sensors": [{"name": "s", "lp": 0}], "nodes": []}
+    catalog |= {"epoch": 1, "lp_primaries": [0], "lp_standbys": [2]}
     requests = []
     for index, server in enumerate(servers):
         server.url = f"http://127.0.0.1:{server.server_port}"
@@ -125,6 +128,30 @@ def test_routing_refresh_does_not_block_readings(nodes, monkeypatch):
     assert {x["value"] for x in list_readings(nodes)} == {1}
 
 
+def test_standby_gets_the_request_of_a_paused_primary(nodes, monkeypatch):
+    monkeypatch.setattr(twinwarp.hedging, "_HEDGE_DELAYS_SECONDS", (0.025, 600))
+    monkeypatch.setattr(twinwarp.hedging, "_MIN_ATTEMPT_TIMEOUT_SECONDS", 600)
+    monkeypatch.setattr(twinwarp.hedging, "_MAX_ATTEMPT_TIMEOUT_SECONDS", 600)
+    with create_writer(nodes, flush_interval=600) as writer:
+        for node in nodes[:2]:
+            pause_node(node, "/v1/readings")
+        writer.write("s", 1)
+        writer.flush()
+
+        assert [x["value"] for x in list_readings(nodes)] == [1]
+
+
+def test_new_epoch_in_a_response_refreshes_the_routing(nodes, monkeypatch):
+    monkeypatch.setattr(twinwarp.writer, "_ROUTING_INTERVAL_SECONDS", 600)
+    with create_writer(nodes):
+        paths = []
+        for node in nodes:
+            node.intercept_request = lambda method, path: paths.append(path)
+        nodes[0].catalog["epoch"] = 2
+
+        wait_until(lambda: "/v1/routing" in paths)
+
+
 def test_paused_node_gets_no_second_attempt(nodes):
     client = twinwarp.Client(nodes[0].url)
     paths = pause_node(nodes[0])
@@ -132,7 +159,7 @@ def test_paused_node_gets_no_second_attempt(nodes):
         node.intercept_request = lambda method, path: 503 if len(paths) < 3 else None
 
     client.transport.send_until_decided(
-        "GET", "/v1/commit", timeout=60, attempt_timeout=0.5, preferred_url=nodes[0].url
+        "GET", "/v1/commit", timeout=60, attempt_timeout=0.5
     )
 
     assert paths[:3] == ["/v1/commit", "/healthz", "/healthz"]
