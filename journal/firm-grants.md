@@ -28,3 +28,6 @@ The refused share no longer depends on how fast the cluster commits.
 
 **A find.** The simulator's sources now break their watermarks. The new schedules showed an older bug: a speculative read of a backlog simulated
 10,000 events in one step, which took seconds with slow handlers. A step now ends after 10 ms.
+
+**A mistake that was on main for ten minutes.** A node without LPs also granted the time of a wave, and the coordinator only counted grants, so it could commit
+without one primary. 700 seeds passed; one of 60 with 20 nodes failed. The table now has an entry for each primary, and no other.

@@ -63,7 +63,7 @@ CommitDriver::CommitDriver(const NodeContext& context, Proposer& proposer,
       commit_time_(proposer.get_commit_time()),
       final_time_(commit_time_),
       close_time_(commit_time_),
-      grants_(list_primaries(proposer.get_state().configuration()).size()) {}
+      grants_(list_primaries(proposer.get_state().configuration())) {}
 
 bool CommitDriver::advance_bulk_steps() {
   const Time now = context_.get_running_time();

@@ -1,9 +1,9 @@
 #pragma once
 
 #include <algorithm>
-#include <cstddef>
 #include <cstdint>
 #include <map>
+#include <set>
 #include <vector>
 
 #include "base/time.h"
@@ -15,20 +15,26 @@ namespace twinwarp {
 // The coordinator's record of the newest pb::Grant of each primary.
 class GrantTable {
  public:
-  explicit GrantTable(std::size_t primary_count)
-      : primary_count_(primary_count) {}
+  explicit GrantTable(const std::set<NodeIndex>& primaries) {
+    for (const NodeIndex primary : primaries) grants_[primary];
+    void_grants(0);
+  }
 
+  // Requires: `grant` is from one of the primaries.
   void record_grant(const pb::Grant& grant) {
     if (grant.wave() < first_wave_) return;
     // A revocation may overtake the grant it revokes.
-    pb::Grant& newest = grants_[grant.primary()];
+    pb::Grant& newest = grants_.at(grant.primary());
     if (grant.sequence() > newest.sequence()) newest = grant;
   }
 
   // Discards the grants that are issued before `wave` reaches their primaries.
   void void_grants(std::uint64_t wave) {
     first_wave_ = wave;
-    grants_.clear();
+    for (auto& [primary, grant] : grants_) {
+      grant.set_time(kMinTime);
+      grant.set_expected_time(kMinTime);
+    }
   }
 
   // History is final and durable through this time, unless a primary revokes
@@ -49,7 +55,6 @@ class GrantTable {
 
  private:
   Time get_minimum(Time (pb::Grant::*get_time)() const) const {
-    if (grants_.size() < primary_count_) return kMinTime;
     Time minimum = kMaxTime;
     for (const auto& [primary, grant] : grants_) {
       minimum = std::min(minimum, (grant.*get_time)());
@@ -57,7 +62,6 @@ class GrantTable {
     return minimum;
   }
 
-  const std::size_t primary_count_;
   std::uint64_t first_wave_ = 0;
   std::map<NodeIndex, pb::Grant> grants_;
 };

@@ -128,7 +128,7 @@ bool PrimaryRuntime::run_slice() {
 
 void PrimaryRuntime::update_grant(bool is_engine_idle) {
   GrantIssuer& grants = active_->grants;
-  if (!grants.is_granting()) return;
+  if (!has_lps_ || !grants.is_granting()) return;
   links_.acknowledge_batches(grants);
   if (grants.get_granted_time() >= grants.get_target_time()) return;
   // In a rollback cascade, each slice would rewrite the same history.

@@ -282,6 +282,25 @@ TEST_F(GrantTest, AResendIsStoredAfterTheGrant) {
   EXPECT_EQ(result.resends[0].time, granted_time_ + 1);
 }
 
+using DrainedGrantTest = ClusterFixture;
+
+// Simulator seed 59 with 20 nodes.
+TEST_F(DrainedGrantTest, ANodeWithoutLpsDoesNotGrantForAPrimary) {
+  ClusterOptions options{.node_count = 7};
+  options.settings.set_lateness(0);
+  ScriptedCluster& cluster = start_cluster(options);
+  const Time held_time = cluster.get_time() + 2 * kSecond;
+  ASSERT_TRUE(set_drained(6, true).ok());
+  ASSERT_TRUE(wait_for_commit(0, kSecond));
+  ASSERT_TRUE(
+      write_batch(0, {.source = "gateway", .watermark = held_time}).ok());
+  cluster.run_for(held_time + 100 * kMillisecond - cluster.get_time());
+  cluster.get_machine(5).is_paused = true;
+  submit_batch(0, {.source = "gateway", .watermark = cluster.get_time()});
+  cluster.run_for(50 * kMillisecond);
+  EXPECT_EQ(read_commit_point(0).value(), held_time);
+}
+
 pb::Grant create_grant(NodeIndex primary, std::uint64_t sequence,
                        std::uint64_t wave, Time time) {
   pb::Grant grant;
@@ -293,7 +312,7 @@ pb::Grant create_grant(NodeIndex primary, std::uint64_t sequence,
 }
 
 TEST(GrantTableTest, NeedsTheNewestGrantOfEveryPrimary) {
-  GrantTable table(2);
+  GrantTable table({0, 3});
   table.record_grant(create_grant(0, 1, 1, 30));
   EXPECT_EQ(table.get_granted_time(), kMinTime);
   table.record_grant(create_grant(3, 2, 1, 10));
@@ -302,7 +321,7 @@ TEST(GrantTableTest, NeedsTheNewestGrantOfEveryPrimary) {
 }
 
 TEST(GrantTableTest, IgnoresAGrantThatWasVoidedInFlight) {
-  GrantTable table(1);
+  GrantTable table({0});
   table.void_grants(5);
   table.record_grant(create_grant(0, 1, 4, 30));
   EXPECT_EQ(table.get_granted_time(), kMinTime);

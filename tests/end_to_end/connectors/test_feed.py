@@ -72,13 +72,17 @@ def test_failover_of_the_given_node_refuses_nothing(
     with run_feed(Endpoints([cluster.url]), 3000, *options) as report:
         time.sleep(1)
         cluster.signal_node(0, signal_number)
-        cluster.wait_for_commit(time.time_ns() + SECOND, node=1)
+        fault_time = time.time_ns()
+        cluster.wait_for_commit(fault_time + SECOND, node=1)
     if signal_number == signal.SIGSTOP:
         cluster.kill_node(0)
 
     assert (report["refused"], report["unacknowledged"]) == (0, 0)
-    assert report["retries"] > 0
-    assert_history_equals(cluster, load_recording(tmp_path / "sent.jsonl"), node=1)
+    # After a kill, the feed may have the new routing before its next request.
+    assert report["retries"] > 0 or signal_number == signal.SIGKILL
+    readings = load_recording(tmp_path / "sent.jsonl")
+    assert max(reading[1] for reading in readings) > fault_time + SECOND // 2
+    assert_history_equals(cluster, readings, node=1)
 
 
 def test_replays_valid_rows_and_names_the_others(start_cluster, tmp_path):

@@ -215,7 +215,8 @@ def test_watermark_waits_for_the_backlog_of_a_blocked_thread(nodes):
 
 def test_thread_that_only_flushes_has_no_backlog(nodes):
     with create_writer(nodes, flush_interval=600) as writer:
-        nodes[0].intercept_request = lambda method, path: time.sleep(0.4)
+        for node in nodes:
+            node.intercept_request = lambda method, path: time.sleep(0.4)
         times = []
         for value in range(5):
             times.append(time.time_ns())

@@ -126,8 +126,8 @@ MUTATIONS = [
     Mutation(
         "keep_voided_grant",
         "commit/grant_table.h",
-        "grants_.clear();",
-        "if (!MUTANT) ORIGINAL",
+        "grant.set_time(kMinTime);",
+        "if (!MUTANT || wave == 0) ORIGINAL",
     ),
     Mutation(
         "accept_overtaken_grant",
@@ -138,8 +138,8 @@ MUTATIONS = [
     Mutation(
         "commit_without_one_grant",
         "commit/grant_table.h",
-        "grants_.size() < primary_count_",
-        "grants_.empty() || grants_.size() + MUTANT < primary_count_",
+        "minimum = std::min(minimum, (grant.*get_time)());",
+        "if (!MUTANT || grant.time() != kMinTime) ORIGINAL",
     ),
     Mutation(
         "raise_grant_during_revocation",
