@@ -48,6 +48,7 @@ readers, a stopped line's mismatch is only reported.
 - With readers and counters but no levels, a queue can lie behind counted lanes instead of before them: errors
   of 81 and 102 on `counted-line` with a repaint loop. A lane's counter that skips a count when its body
   would be far too early gave 81 and 85, and wrote off more than the property test allows. It was not kept.
+  [Saturated lines](saturated-lines.md) solved that case.
 - With a reader in only one lane and no level, the bank still held 26 to 31 bodies.
 - A sink's reader is over 3 jobs off in 12 of the random plants, in both directions. In some of them gates
   count every arriving part, so the layout does not tell a lost read from a surplus.

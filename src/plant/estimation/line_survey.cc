@@ -11,6 +11,7 @@
 #include "plant/estimation/neighbor_queries.h"
 #include "plant/estimation/observations.h"
 #include "plant/resources/failure_times.h"
+#include "plant/tracking/saturation.h"
 #include "plant/tracking/tracking_hooks.h"
 
 namespace twinwarp::plant {
@@ -552,6 +553,12 @@ void observe_count(Step& step, std::int64_t increase, bool is_continuous) {
         account_for_disturbance(step, member, line);
       });
   if (is_measurable) add_count_interval(step, interval, increase, line);
+  std::optional<CountInterval> rating;
+  if (is_measurable && increase == 1 && line.pace.mean_interval > 0) {
+    rating = {.ratio = static_cast<float>(interval / line.pace.mean_interval),
+              .is_stop = interval >= compute_stop_threshold(line),
+              .is_unconstrained = line.uneven_count == 0};
+  }
   if (line.uneven_count > 0) --line.uneven_count;
   if (is_blocked || !is_measurable || interval >= compute_stop_threshold(line))
     mark_uneven(line);
@@ -560,6 +567,11 @@ void observe_count(Step& step, std::int64_t increase, bool is_continuous) {
   if (increase > 1) ++window.multiple_increase_count;
   if (++window.reading_count == kSurveyJobCount || line.time == kMinTime)
     start_survey(step);
+  if (rating && observe_count_interval(step, *rating)) {
+    LineRecord& record = step.upsert_record<LineRecord>();
+    record.intervals = record.stops = record.repairs = {};
+    record.window = {.reading_count = record.window.reading_count};
+  }
 }
 
 void observe_counted_job(Step& step) {

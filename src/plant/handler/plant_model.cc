@@ -107,6 +107,7 @@ void dispatch_message(Step& step, const Event& event, const Message& message) {
     case MessageKind::kReaderVacancy:
     case MessageKind::kIdleBranch:
     case MessageKind::kSinkSupply:
+    case MessageKind::kSaturationProbe:
     case MessageKind::kGateStatus:
     case MessageKind::kUpstreamSearch:
     case MessageKind::kDownstreamSearch:

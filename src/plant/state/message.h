@@ -122,6 +122,8 @@ enum class MessageKind : std::uint8_t {
   kIdleBranch,
   // A gate has reported `number` parts; see plant/tracking/sink_output.h.
   kSinkSupply,
+  // See plant/tracking/saturation.h.
+  kSaturationProbe,
   // See plant/estimation/observations.h. The first is described in
   // plant/estimation/neighbor_queries.h.
   kSupplyQuery = 80,

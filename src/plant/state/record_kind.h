@@ -85,6 +85,7 @@ enum class RecordKind : std::uint16_t {
   kFlowGate = 85,
   kNeighborDownShare = 86,
   kPeakContent = 87,
+  kCounterPace = 88,
   kOrderBlock = 90,
   kOrderSource = 91,
   kPitch = 92,

@@ -239,13 +239,18 @@ bool can_move_surplus(const Step& step) {
 bool is_counter_ahead_of_ids(const Step& step) {
   const ObjectDefinition& object = step.get_object();
   const auto gate = step.get_view().copy_record<GateRecord>(kCompletionGate);
+  // Behind a split, a surplus is otherwise a part that took the wrong branch.
+  const bool is_guessed_lane =
+      object.section.is_between_gates &&
+      step.get_view().copy_record<TotalsRecord>().adopted_units > 0;
   // The burst of a rare sample overfills a section by itself.
   return gate.sampling_interval == 0 &&
          step.get_plant().objects[object.outputs[0].peer].section.loop_sink ==
              object.section.loop_sink &&
          object.section.capacity >= kMinQueueCapacity &&
-         object.section.is_counted && object.section.precedes_readers &&
-         !object.has_body_id_sensor && gate.get_count_difference() < 0 &&
+         (object.section.is_counted || is_guessed_lane) &&
+         object.section.precedes_readers && !object.has_body_id_sensor &&
+         gate.get_count_difference() < 0 &&
          gate.written_off_count > -object.section.capacity &&
          step.get_view().get_core().part_count > 0 &&
          is_real_id(step.get_plant(), step.get_slot(0).part.id);

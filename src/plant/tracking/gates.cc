@@ -14,6 +14,7 @@
 #include "plant/tracking/outages.h"
 #include "plant/tracking/pacing.h"
 #include "plant/tracking/report_rate.h"
+#include "plant/tracking/saturation.h"
 #include "plant/tracking/sighting_queue.h"
 #include "plant/tracking/signals.h"
 #include "plant/tracking/sink_output.h"
@@ -706,6 +707,7 @@ void erase_removed_gates(Step& step) {
       step.erase_all_records<SinkOutputRecord>();
     } else {
       step.erase_all_records<CounterLagRecord>();
+      step.erase_all_records<CounterPaceRecord>();
     }
     apply_gate_status(step, kind);
   }
@@ -736,6 +738,7 @@ void end_tracking(Step& step) {
   erase_split_records(step);
   step.erase_all_records<RecallRecord>();
   step.erase_all_records<SinkOutputRecord>();
+  step.erase_all_records<CounterPaceRecord>();
   step.erase_all_records<OutageRecord>();
   step.erase_all_records<GateRecord>();
   step.erase_all_records<CounterLagRecord>();

@@ -130,17 +130,6 @@ void add_skipped_counts(Step& step, int skipped_count) {
   outage.missing_count += skipped_count;
 }
 
-Links list_main_inputs(const Step& step) {
-  Links links;
-  for (const Link& link : step.get_object().inputs) {
-    const ObjectDefinition& peer = step.get_plant().objects[link.peer];
-    if (link.credit_mode != CreditMode::kComponent && !peer.is_in_side_branch &&
-        can_forward_correction(step.get_object(), peer, true))
-      links.push_back(link);
-  }
-  return links;
-}
-
 void forward_adoption_report(Step& step, WithdrawalMessage message) {
   const Links links = list_main_inputs(step);
   for (std::size_t index = 0; index < links.size(); ++index) {
@@ -342,6 +331,17 @@ void forward_reference_count(Step& step, const ReferenceMessage& message) {
 }
 
 }  // namespace
+
+Links list_main_inputs(const Step& step) {
+  Links links;
+  for (const Link& link : step.get_object().inputs) {
+    const ObjectDefinition& peer = step.get_plant().objects[link.peer];
+    if (link.credit_mode != CreditMode::kComponent && !peer.is_in_side_branch &&
+        can_forward_correction(step.get_object(), peer, true))
+      links.push_back(link);
+  }
+  return links;
+}
 
 void send_reference_counts(Step& step, bool is_continuous) {
   const auto gate = step.get_view().copy_record<GateRecord>(kCompletionGate);

@@ -28,6 +28,9 @@ inline bool is_unread_id(const PartId& id) {
   return id.is_generated() && id.get_serial_number() >= kUnreadSerialOffset;
 }
 
+// Returns the inputs by which a correction may go upstream.
+Links list_main_inputs(const Step& step);
+
 void send_reference_counts(Step& step, bool is_continuous);
 void handle_reference_count(Step& step, ReferenceMessage message);
 

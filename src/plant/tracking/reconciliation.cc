@@ -14,6 +14,7 @@
 #include "plant/tracking/outages.h"
 #include "plant/tracking/pacing.h"
 #include "plant/tracking/report_rate.h"
+#include "plant/tracking/saturation.h"
 #include "plant/tracking/search.h"
 #include "plant/tracking/sighting_queue.h"
 #include "plant/tracking/sink_output.h"
@@ -835,6 +836,8 @@ void handle_tracking_message(Step& step, const Event& event,
       return correct_shipments(step, message);
     case MessageKind::kSinkSupply:
       return add_sink_supply(step, message.number);
+    case MessageKind::kSaturationProbe:
+      return handle_saturation_probe(step, event);
     case MessageKind::kReaderVacancy:
       return update_reader_vacancy(step, event.sender,
                                    event.payload.decode<VacancyMessage>());

@@ -114,12 +114,14 @@ def test_estimates_remove_the_bias_against_the_ground_truth(parameters):
 
 
 # Known issue: Sparse sensors bias the contents and the forecast.
-COUNTERS_ALONE = pytest.param(
-    "line-counters", marks=pytest.mark.xfail(raises=AssertionError, strict=True)
+READERS_ALONE = pytest.param(
+    "readers", marks=pytest.mark.xfail(raises=AssertionError, strict=True)
 )
 
 
-@pytest.mark.parametrize("sensors", [COUNTERS_ALONE, "readers+line-counters+levels"])
+@pytest.mark.parametrize(
+    "sensors", [READERS_ALONE, "line-counters", "readers+line-counters+levels"]
+)
 def test_backtest_of_a_plant_with_a_repaint_loop_meets_the_targets(sensors):
     arguments = ["--replications=10", "--shifts=20", "--sensors", sensors]
     options = forecast_accuracy.create_parser().parse_args(arguments)

@@ -1,7 +1,5 @@
 """The contents of the stores around a repaint loop, on the second day."""
 
-import pytest
-
 import tracking_accuracy as accuracy
 import tracking_drift as drift
 
@@ -20,12 +18,7 @@ def test_levels_set_the_contents_behind_the_last_reader():
     assert error <= MAX_CONTENT_ERROR
 
 
-# Known issue: Sparse sensors bias the contents and the forecast.
-@pytest.mark.xfail(
-    raises=pytest.fail.Exception, strict=True, reason="docs/known-issues.md"
-)
 def test_queue_stays_before_counted_lanes():
     error = compute_content_error("readers+line-counters")
 
-    if error > MAX_CONTENT_ERROR:
-        pytest.fail(f"error={error} exceeds MAX_CONTENT_ERROR={MAX_CONTENT_ERROR}")
+    assert error <= MAX_CONTENT_ERROR

@@ -1,0 +1,55 @@
+#include <gtest/gtest.h>
+
+#include "plant/tracking/test_line.h"
+
+namespace twinwarp::plant {
+namespace {
+
+// `weld` runs at its modeled 60 s. `seal` is modeled at 45 s, takes
+// `seal_interval`, and starts 30 parts late. With a `rework_rate`, the model
+// samples repairs between the two, so that the store's content is a guess.
+std::unique_ptr<TestPlant> run_lagging_counter(double rework_rate,
+                                               Duration seal_interval) {
+  Json check = create_station("check", kSecond);
+  check.update({{"type", "inspection"},
+                {"rework", "repair"},
+                {"rework_rate", rework_rate},
+                {"next", "store"}});
+  Json repair = create_station("repair", kSecond);
+  auto twin = std::make_unique<TestPlant>(format_series(
+      {create_station("weld", kMinute), check, repair,
+       create_buffer("store", 300), create_station("seal", 45 * kSecond)},
+      {create_sensor("weld", "counter"), create_sensor("seal", "counter")}));
+  add_counter_samples(*twin, "weld.counter", {kMinute, kMinute}, 2 * kShift);
+  add_counter_samples(*twin, "seal.counter",
+                      {.cycle_time = seal_interval,
+                       .period = 5 * kSecond,
+                       .delay = 30 * kMinute + 50 * kSecond},
+                      2 * kShift);
+  twin->run_until(2 * kShift);
+  return twin;
+}
+
+Json find_cycle_estimate(const TestPlant& twin) {
+  return twin.get_state("seal")["estimates"]["cycle_time"]["estimated"];
+}
+
+TEST(SaturationTest, GuessedQueueBehindASaturatedLineMovesUpstream) {
+  const auto twin = run_lagging_counter(0.001, kMinute);
+  EXPECT_LE(twin->count_held("store"), 2);
+  EXPECT_EQ(find_cycle_estimate(*twin), nullptr);
+  EXPECT_EQ(twin->get_totals().shipped, 929);
+}
+
+TEST(SaturationTest, CountedQueueStays) {
+  EXPECT_NEAR(run_lagging_counter(0, kMinute)->count_held("store"), 30, 1);
+}
+
+TEST(SaturationTest, GrowingQueueStaysAndItsLineIsEstimated) {
+  const auto twin = run_lagging_counter(0.001, 75 * kSecond);
+  EXPECT_NEAR(twin->count_held("store"), 216, 2);
+  EXPECT_EQ(find_cycle_estimate(*twin), "1m15s");
+}
+
+}  // namespace
+}  // namespace twinwarp::plant
