@@ -121,7 +121,7 @@ def score_case(plant_name, case, seed, directory):
             "inspection",
             "line-counters",
             "none",
-            {convergence.OUTPUT_ERROR: 4},
+            {convergence.OUTPUT_ERROR: 2},
             "assembly-hall",
         ),
     ],
