@@ -13,6 +13,7 @@
 #include "cluster/control.pb.h"
 #include "cluster/settings.h"
 #include "cluster/timeouts.h"
+#include "history/segment.h"
 #include "transport/network.h"
 
 namespace twinwarp {
@@ -86,6 +87,14 @@ struct ClusterView {
     source_version = directive.source_version();
   }
 
+  std::vector<LpIndex> list_primary_lps(NodeIndex node) const {
+    std::vector<LpIndex> lps;
+    for (LpIndex lp = 0; lp < primaries.size(); ++lp) {
+      if (primaries[lp] == node) lps.push_back(lp);
+    }
+    return lps;
+  }
+
   // History before this time may be deleted.
   Time get_retention_floor(const pb::Settings& settings) const {
     return twinwarp::get_retention_floor(settings, readable_time);
@@ -93,6 +102,8 @@ struct ClusterView {
 
   // Its epoch is 0 until this node has seen an activation.
   pb::Configuration configuration;
+  // By LP, in the last epoch that has begun on this node, activated or not.
+  std::vector<NodeIndex> primaries;
   // As in the TreePosition for that epoch.
   std::vector<NodeIndex> parents;
   pb::CommitPoint commit_point;

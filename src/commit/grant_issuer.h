@@ -50,6 +50,9 @@ class GrantIssuer {
     Time published = kMinTime;
   };
   SourceWatermarks get_watermarks(const std::string& source) const;
+  const std::map<std::string, SourceWatermarks>& get_sources() const {
+    return sources_;
+  }
   // `source` has written to this node.
   void record_watermark(const std::string& source, Time watermark);
   // See pb::DurableWatermark.

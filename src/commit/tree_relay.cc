@@ -17,6 +17,7 @@ constexpr Duration kSourceReportInterval = 60 * kMillisecond;
 
 void TreeRelay::start_epoch(const pb::Configuration& configuration) {
   epoch_ = configuration.epoch();
+  is_activated_ = false;
   position_ = find_tree_position(configuration, context_.get_index());
   own_update_.clear_reports();
   own_update_.clear_grant();
@@ -128,6 +129,7 @@ pb::UpdateBatch TreeRelay::take_own_update(SourceReportBuffer& source_reports) {
   update.Swap(&own_update_);
   update.set_node(context_.get_index());
   update.set_epoch(epoch_);
+  update.set_is_tentative(!is_activated_);
   update.set_sequence(sent_count_++);
   if (source_reports.has_reports()) {
     *update.mutable_source_reports() = source_reports.take_reports();

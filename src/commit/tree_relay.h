@@ -23,6 +23,7 @@ class TreeRelay {
 
   // Discards this node's unsent update, except for its watermarks.
   void start_epoch(const pb::Configuration& configuration);
+  void record_activation() { is_activated_ = true; }
   const TreePosition& get_position() const { return position_; }
 
   template <typename Message>
@@ -59,6 +60,7 @@ class TreeRelay {
 
   const NodeContext& context_;
   std::uint64_t epoch_ = 0;
+  bool is_activated_ = false;
   TreePosition position_;
   pb::NodeUpdate own_update_;
   bool is_own_update_urgent_ = false;

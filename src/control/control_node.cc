@@ -81,17 +81,12 @@ ControlNode::ControlNode(const NodeContext& context, const ClusterView& view,
       .register_service<pb::RevocationRequest, pb::RevocationReply>(
           [this](Peer, pb::RevocationRequest& request,
                  const Callback<pb::RevocationReply>& reply) {
-            CommitDriver* driver = find_driver(request.epoch());
-            if (driver == nullptr) {
+            if (!coordinator_ || !coordinator_->is_in_epoch(request.epoch())) {
               return reply(
                   absl::FailedPreconditionError("the epoch has ended"));
             }
-            reply(driver->revoke_grant(request.grant()));
+            reply(coordinator_->revoke_grant(request.grant()));
           });
-}
-
-CommitDriver* ControlNode::find_driver(std::uint64_t epoch) {
-  return coordinator_ ? coordinator_->find_driver(epoch) : nullptr;
 }
 
 void ControlNode::tick() {
@@ -120,10 +115,7 @@ void ControlNode::handle_updates(pb::UpdateBatch& batch) {
         report.wait_duration = 0;
       state_.sources.record_report(entry.source(), report, now);
     }
-    for (const pb::DurableWatermark& watermark : update.watermarks()) {
-      state_.sources.record_durable_watermark(
-          watermark.source(), watermark.time(), watermark.source_version());
-    }
+    if (!update.is_tentative()) state_.record_watermarks(update.watermarks());
   }
   if (coordinator_) coordinator_->handle_updates(batch);
 }

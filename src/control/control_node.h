@@ -25,7 +25,6 @@ class ControlNode {
   void handle_updates(pb::UpdateBatch& batch);
 
  private:
-  CommitDriver* find_driver(std::uint64_t epoch);
   // Serves `Request` with `serve` while this node coordinates a running epoch.
   template <typename Request, typename Reply, typename Serve>
   void register_coordinator_service(Serve serve);

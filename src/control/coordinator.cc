@@ -317,16 +317,31 @@ void Coordinator::write_declaration(const pb::DeclareLostRequest& request,
 void Coordinator::handle_updates(pb::UpdateBatch& batch) {
   for (pb::NodeUpdate& update : *batch.mutable_updates()) {
     holds_.record_reports(update.source_reports());
-    if (reports_ && update.epoch() == configuration_.epoch() && !has_ended())
-      handle_update(update);
+    if (is_in_epoch(update.epoch())) handle_update(update);
   }
   if (!driver_ || has_ended()) return;
   driver_->record_broadcast(reports_->get_broadcast_wave());
   driver_->advance_round();
 }
 
+pb::RevocationReply Coordinator::revoke_grant(const pb::Grant& grant) {
+  if (driver_) return driver_->revoke_grant(grant);
+  early_grants_.push_back(grant);
+  pb::RevocationReply reply;
+  reply.set_final_time(proposer_.get_commit_time());
+  reply.set_commit_time(proposer_.get_commit_time());
+  return reply;
+}
+
 void Coordinator::handle_update(pb::NodeUpdate& update) {
-  if (driver_ && update.has_grant()) driver_->record_grant(update.grant());
+  if (driver_) {
+    if (update.has_grant()) driver_->record_grant(update.grant());
+    if (update.is_tentative()) state_.record_watermarks(update.watermarks());
+  } else {
+    if (update.has_grant()) early_grants_.push_back(update.grant());
+    std::ranges::copy(update.watermarks(),
+                      std::back_inserter(early_watermarks_));
+  }
   for (pb::Report& report : *update.mutable_reports()) {
     // The activation has not waited for this node, which is no primary.
     if (report.wave() == 0 && !report.problems().empty() &&
@@ -497,6 +512,9 @@ void Coordinator::activate_epoch() {
                     state_.reopen_end_time, state_.pacer);
     switcher_.emplace(context_, proposer_, clock_, *driver_,
                       state_.change_time);
+    for (const pb::Grant& grant : std::exchange(early_grants_, {}))
+      driver_->record_grant(grant);
+    state_.record_watermarks(std::exchange(early_watermarks_, {}));
     driver_->advance_round();
   });
 }

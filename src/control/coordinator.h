@@ -6,6 +6,7 @@
 #include <set>
 #include <string>
 #include <utility>
+#include <vector>
 
 #include "cluster/node_context.h"
 #include "commit/commit_driver.h"
@@ -74,12 +75,12 @@ class Coordinator {
 
   // These may be called at any time.
   void handle_updates(pb::UpdateBatch& batch);
-  // Null unless `epoch` is activated and has not ended.
-  CommitDriver* find_driver(std::uint64_t epoch) {
-    return driver_ && epoch == configuration_.epoch() && !has_ended()
-               ? &*driver_
-               : nullptr;
+  // Whether the recovery of `epoch` has started, and the epoch has not ended.
+  bool is_in_epoch(std::uint64_t epoch) const {
+    return reports_ && epoch == configuration_.epoch() && !has_ended();
   }
+  // Requires is_in_epoch().
+  pb::RevocationReply revoke_grant(const pb::Grant& grant);
   bool is_elected() const { return machine_.get_phase() != Phase::kElecting; }
   // These require is_elected().
   void confirm_leadership(std::function<void()> done) {
@@ -147,6 +148,9 @@ class Coordinator {
   InputSequencer sequencer_{context_, proposer_, clock_};
   // From the start of the recovery on.
   std::optional<ReportCollector> reports_;
+  // These await the activation.
+  std::vector<pb::Grant> early_grants_;
+  std::vector<pb::DurableWatermark> early_watermarks_;
   std::optional<CommitDriver> driver_;
   std::optional<RevisionSwitcher> switcher_;
   std::optional<PlannedMove> move_;

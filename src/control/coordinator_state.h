@@ -33,6 +33,14 @@ struct CoordinatorState {
         membership(context),
         sources(context.get_settings()) {}
 
+  // Takes a range of pb::DurableWatermark.
+  void record_watermarks(const auto& watermarks) {
+    for (const pb::DurableWatermark& watermark : watermarks) {
+      sources.record_durable_watermark(watermark.source(), watermark.time(),
+                                       watermark.source_version());
+    }
+  }
+
   const ClusterView& view;
   ClusterClock& clock;
   Membership membership;

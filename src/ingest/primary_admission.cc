@@ -10,7 +10,6 @@
 #include "flow/flow_controller.h"
 #include "history/codec.h"
 #include "ingest/device_deaths.h"
-#include "placement/placement.h"
 #include "replication/disk_health.h"
 #include "sources/source_table.h"
 
@@ -43,8 +42,7 @@ PrimaryAdmission::PrimaryAdmission(
       resend_planner_(context.model),
       queue_(memory, kClientRetryDuration) {
   // This epoch admits readings before the uncommitted resends of the last one.
-  for (const LpIndex lp :
-       list_primary_lps(view.configuration, context.get_index())) {
+  for (const LpIndex lp : view.list_primary_lps(context.get_index())) {
     const ReadingRange readings = get_readings_after(
         replicas.find_replica(lp)->tail.readings, view.commit_point.time());
     if (readings.first.compute_totals(readings.last).resend_count == 0)
@@ -381,6 +379,7 @@ void PrimaryAdmission::handle_wave(const pb::Directive::Wave& wave) {
                     context_.get_running_time());
   log_outages(wave);
   close_time(wave.close_time());
+  if (!std::exchange(is_activated_, true)) finish_decided_requests();
   schedule_admission();
 }
 
@@ -501,6 +500,10 @@ void PrimaryAdmission::record_commit(Time time) {
   commit_time_ = time;
   close_time(time);
   decide_deferred_readings();
+  finish_decided_requests();
+}
+
+void PrimaryAdmission::finish_decided_requests() {
   for (auto entry = requests_.begin(); entry != requests_.end();) {
     const RequestId id = entry->first;
     finish_if_decided(id);
@@ -545,8 +548,7 @@ pb::FlowReport PrimaryAdmission::create_flow_report(bool is_disk_full) const {
 
 Time PrimaryAdmission::set_time_limit(Time time) {
   time_limit_ = time;
-  for (const LpIndex lp :
-       list_primary_lps(view_.configuration, context_.get_index())) {
+  for (const LpIndex lp : view_.list_primary_lps(context_.get_index())) {
     for (const Reading& reading :
          get_readings_after(replicas_.find_replica(lp)->tail.readings, time)) {
       time = reading.time;
@@ -595,7 +597,7 @@ absl::Status PrimaryAdmission::check_request(const Request& request) const {
   };
   for (const Reading& reading : request.readings) {
     const LpIndex lp = context_.model.get_sensor_lp(reading.sensor);
-    if (get_primary(view_.configuration, lp) != context_.get_index()) {
+    if (view_.primaries[lp] != context_.get_index()) {
       return refuse(fmt::format("is not the primary of LP {}", lp));
     }
   }
@@ -694,7 +696,7 @@ void PrimaryAdmission::finish_step(RequestId id, const absl::Status& status) {
 
 void PrimaryAdmission::finish_if_decided(RequestId id) {
   Request& request = requests_.at(id);
-  if (!is_decided(request)) return;
+  if (!is_activated_ || !is_decided(request)) return;
   if (!request.readings.empty()) {
     if (!writer_.get_status().ok())
       return finish_step(id, writer_.get_status());

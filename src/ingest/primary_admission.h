@@ -27,10 +27,12 @@
 
 namespace twinwarp {
 
-// Decides the readings of a primary's LPs during one activated epoch.
+// Decides the readings of a primary's LPs during one epoch. No verdict precedes
+// the first wave, because the records of an epoch that is never activated may
+// be discarded.
 class PrimaryAdmission {
  public:
-  // view.configuration is the epoch's. `on_admitted` receives new readings
+  // view.primaries are the epoch's. `on_admitted` receives new readings
   // once they are in the tails of their replicas.
   PrimaryAdmission(const NodeContext& context, const ClusterView& view,
                    const ClusterClock& clock, const ReplicaStore& replicas,
@@ -127,6 +129,7 @@ class PrimaryAdmission {
   void await_durable(RequestId id);
   // Replies and erases the request, unless it has to wait.
   void finish_if_decided(RequestId id);
+  void finish_decided_requests();
   // Fails the requests that started before the running time `start_time`.
   void fail_requests(Time start_time);
   void schedule_admission();
@@ -193,6 +196,7 @@ class PrimaryAdmission {
   AdmissionPacer pacer_;
   FullTimestamps full_times_{context_.memory_budget_bytes};
   bool is_admission_scheduled_ = false;
+  bool is_activated_ = false;
   bool has_ended_ = false;
   Time closed_time_ = kMinTime;
   Time time_limit_ = kMaxTime;

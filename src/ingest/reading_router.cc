@@ -10,7 +10,6 @@
 #include "flow/flow_controller.h"
 #include "flow/overload_error.h"
 #include "history/codec.h"
-#include "placement/placement.h"
 
 namespace twinwarp {
 namespace {
@@ -139,9 +138,8 @@ void ReadingRouter::start_epoch() {
 
 NodeIndex ReadingRouter::find_primary(const Submission& submission,
                                       std::uint32_t position) const {
-  return get_primary(
-      view_.configuration,
-      context_.model.get_sensor_lp(submission.batch.readings[position].sensor));
+  return view_.primaries[context_.model.get_sensor_lp(
+      submission.batch.readings[position].sensor)];
 }
 
 void ReadingRouter::resend_parts(

@@ -11,7 +11,7 @@ namespace twinwarp {
 void AdmissionDispatcher::submit_request(pb::AdmitRequest message,
                                          Callback<pb::AdmitReply> reply,
                                          Time now) {
-  if (!admit_ && now >= wait_end_time_) return reply(refusal_);
+  if (!admit_ && !is_waiting(now)) return reply(refusal_);
   requests_.push_back({std::move(message), std::move(reply)});
   if (admit_) start_attempt(std::prev(requests_.end()));
 }
@@ -36,8 +36,7 @@ void AdmissionDispatcher::end_epoch(bool was_active, Time now) {
 }
 
 void AdmissionDispatcher::expire_requests(Time now) {
-  if (!admit_ && now >= wait_end_time_)
-    refuse_requests(/*includes_unstored=*/true);
+  if (!admit_ && !is_waiting(now)) refuse_requests(/*includes_unstored=*/true);
 }
 
 void AdmissionDispatcher::start_attempt(Entry request) {

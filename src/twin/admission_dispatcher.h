@@ -37,6 +37,8 @@ class AdmissionDispatcher {
   // its requests. `was_active`: that one was activated.
   void end_epoch(bool was_active, Time now);
   void expire_requests(Time now);
+  // Whether an activated epoch has ended less than kMaxWait ago.
+  bool is_waiting(Time now) const { return now < wait_end_time_; }
 
  private:
   struct Request {

@@ -19,6 +19,9 @@ EpochSession::EpochSession(const NodeContext& context, NodeState& state,
       machine_(recover_.commit_time(), context.clock.get_monotonic_time()),
       monitor_(context, get_configuration()) {
   state_.tree.start_epoch(get_configuration());
+  state_.view.primaries.clear();
+  for (const pb::LpPlacement& lp : get_configuration().lps())
+    state_.view.primaries.push_back(lp.replicas(0));
   watch_partners();
   state_.tree.forward_message(compressed);
   start_recovery();
@@ -54,6 +57,7 @@ void EpochSession::handle_directive(const pb::Directive& directive) {
       directive.commit_time(),
       directive.now() - get_configuration().settings().lateness());
   if (actions.activates_epoch) {
+    state_.tree.record_activation();
     view.configuration = get_configuration();
     view.parents = state_.tree.get_position().parents;
     context_.versions.record_settings(view.configuration.settings());
@@ -71,12 +75,11 @@ void EpochSession::tick() {
                                    (state_.view.flow ? 4 : 1);
   monitor_.tick(is_disk_full(context_.storage.get_space()) ||
                 state_.replicas.get_write_delay() > max_write_delay);
-  if (!is_active()) return;
-  runtime_->tick();
+  if (is_running()) runtime_->tick();
 }
 
 bool EpochSession::run_slice() {
-  if (!is_active()) return false;
+  if (!is_running()) return false;
   const bool has_work = runtime_->run_slice();
   // A wave is reported after a slice, which usually finishes its work.
   while (const auto wave = machine_.take_unreported_wave()) {

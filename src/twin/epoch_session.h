@@ -28,6 +28,8 @@ class EpochSession {
   std::uint64_t get_previous_number() const {
     return recover_.recover().previous().epoch();
   }
+  bool is_recovered() const { return runtime_.has_value(); }
+  bool is_running() const { return runtime_ && runtime_->is_running(); }
   bool is_active() const { return runtime_ && runtime_->is_active(); }
   bool is_connected() const { return monitor_.is_connected(); }
 
@@ -43,8 +45,6 @@ class EpochSession {
   void handle_eviction() { monitor_.replace_connections(); }
   void handle_link_failure(NodeIndex peer) { monitor_.suspect_peer(peer); }
 
-  // Requires that the LPs are recovered, which precedes the activation on any
-  // node.
   PrimaryRuntime& get_runtime() {
     TWINWARP_CHECK(runtime_.has_value());
     return *runtime_;
@@ -53,10 +53,6 @@ class EpochSession {
   void tick();
   // Returns whether work remains.
   bool run_slice();
-  // Fails the requests in progress.
-  void abort_requests() {
-    if (runtime_) runtime_->abort_requests();
-  }
 
  private:
   const pb::Configuration& get_configuration() const {

@@ -39,6 +39,7 @@ class LiveTimeline {
   void split_bulk_step(Time time) {
     if (!lps_.empty()) recorder_.value().split_step(time);
   }
+  Time get_final_time() const { return final_time_; }
   std::uint64_t get_bulk_step_count() const { return bulk_step_count_; }
   // The monotonic time during which bulk steps had work for this node.
   Duration get_bulk_busy_time() const { return bulk_busy_time_; }

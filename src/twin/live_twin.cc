@@ -21,15 +21,17 @@ LiveTwin::LiveTwin(const NodeContext& context)
       registrar_(context, state_.view, state_.clock),
       source_reports_(context, state_.clock),
       router_(context, state_.view, registrar_, source_reports_, state_.tree),
-      participant_(context, state_, [this] {
-        const NodeIndex coordinator = state_.view.configuration.coordinator();
-        coordinator_.set_coordinator(coordinator);
-        operator_client_.set_coordinator(coordinator);
-        commit_reader_.start_epoch();
-        registrar_.start_epoch();
-        source_reports_.start_epoch();
-        router_.start_epoch();
-      }) {
+      participant_(
+          context, state_, [this] { router_.start_epoch(); },
+          [this] {
+            const NodeIndex coordinator =
+                state_.view.configuration.coordinator();
+            coordinator_.set_coordinator(coordinator);
+            operator_client_.set_coordinator(coordinator);
+            commit_reader_.start_epoch();
+            registrar_.start_epoch();
+            source_reports_.start_epoch();
+          }) {
   // The tails on this disk may have yet to pass the switch from this revision.
   if (has_started()) context.get_model_at(state_.replicas.get_commit_time());
   if (context.voters.contains_node(context.get_index())) {
@@ -186,7 +188,7 @@ void LiveTwin::read_speculative_state(ObjectIndex object,
           Callback<pb::SpeculativeReply> reply) {
         // Every second attempt is relayed, in case only the link has failed.
         const std::vector<PeerRoute> routes =
-            context_.list_routes(get_primary(state_.view.configuration, lp), 0);
+            context_.list_routes(state_.view.primaries[lp], 0);
         context_.messenger.call_peer(
             failure_count % 2 == 0 ? routes.back()
                                    : routes[failure_count / 2 % routes.size()],

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <map>
+#include <string>
+
 #include "clock/cluster_clock.h"
 #include "cluster/cluster_view.h"
 #include "commit/tree_relay.h"
@@ -41,6 +44,9 @@ struct NodeState {
   GateSources gate_sources;
   WriteOrder write_order;
   TreeRelay tree;
+  // Those that the last epoch's primary received. The next one grants them
+  // without waiting for another request.
+  std::map<std::string, Time> source_watermarks;
   CatchUpWindow window;
   // See TwinService::set_missing_record_count.
   std::uint64_t missing_record_count = 0;

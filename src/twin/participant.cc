@@ -19,9 +19,11 @@ constexpr Duration kDirectiveDeferral = 2 * kMillisecond;
 }  // namespace
 
 Participant::Participant(const NodeContext& context, NodeState& state,
+                         std::function<void()> on_begun,
                          std::function<void()> on_activated)
     : context_(context),
       state_(state),
+      on_begun_(std::move(on_begun)),
       on_activated_(std::move(on_activated)),
       replica_server_({context, state.replicas, state.loader},
                       [this] { end_epoch(); }) {
@@ -55,6 +57,14 @@ void Participant::tick() {
     next_join_time_ = now + join_interval_;
     request_join();
   }
+}
+
+bool Participant::run_slice() {
+  if (!epoch_ || !epoch_->is_recovered()) return false;
+  // After a short interruption, the activation is likely to follow.
+  if (requests_.is_waiting(context_.get_running_time())) start_runtime();
+  deliver_batches();
+  return epoch_->run_slice();
 }
 
 NodeStatistics Participant::get_statistics() const {
@@ -102,9 +112,8 @@ void Participant::register_handlers() {
       });
   messenger.register_receiver<pb::EventBatch>(
       [this](Peer peer, pb::EventBatch& batch) {
-        if (EpochSession* epoch = find_epoch(batch.epoch())) {
-          epoch->get_runtime().handle_batch(peer.index, batch);
-        }
+        undelivered_batches_.emplace_back(peer.index, std::move(batch));
+        deliver_batches();
       });
   messenger.register_receiver<pb::EventAcknowledgement>(
       [this](Peer peer, pb::EventAcknowledgement& acknowledgement) {
@@ -206,9 +215,7 @@ void Participant::handle_directive(pb::Directive& directive) {
       context_.record_members(state_.view.configuration);
       connector_.start_epoch(state_.view.configuration);
       on_activated_();
-      requests_.start_epoch(epoch->get_number(), epoch->get_previous_number(),
-                            std::bind_front(&PrimaryRuntime::admit_readings,
-                                            &epoch->get_runtime()));
+      start_runtime();
     }
   } else {
     return;
@@ -244,12 +251,33 @@ bool Participant::start_epoch(const pb::Directive& compressed) {
                                directive.now() - next.settings().lateness());
   epoch_ = std::make_unique<EpochSession>(
       context_, state_, std::move(directive), compressed, statistics_);
+  on_begun_();
   return true;
+}
+
+void Participant::start_runtime() {
+  if (epoch_->is_running()) return;
+  PrimaryRuntime& runtime = epoch_->get_runtime();
+  runtime.start_running();
+  requests_.start_epoch(
+      epoch_->get_number(), epoch_->get_previous_number(),
+      std::bind_front(&PrimaryRuntime::admit_readings, &runtime));
+}
+
+void Participant::deliver_batches() {
+  std::erase_if(undelivered_batches_, [this](const auto& entry) {
+    const auto& [sender, batch] = entry;
+    EpochSession* const epoch = find_epoch(batch.epoch());
+    if (epoch == nullptr || !epoch->is_recovered())
+      return batch.epoch() < state_.replicas.get_epoch();
+    epoch->get_runtime().handle_batch(sender, batch);
+    return true;
+  });
 }
 
 void Participant::end_epoch() {
   requests_.end_epoch(is_active(), context_.get_running_time());
-  if (epoch_) epoch_->abort_requests();
+  if (epoch_ && epoch_->is_recovered()) epoch_->get_runtime().end_epoch();
   epoch_.reset();
   state_.view.is_connected = false;
 }

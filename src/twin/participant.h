@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <memory>
+#include <utility>
 #include <vector>
 
 #include "membership/peer_connector.h"
@@ -15,13 +16,15 @@ namespace twinwarp {
 // that it belongs to, and asks to join while this node is in none.
 class Participant {
  public:
-  // `on_activated` runs once the view shows a newly activated epoch.
+  // `on_begun` runs once the view has the primaries of a new epoch, and
+  // `on_activated` once it shows a newly activated one.
   Participant(const NodeContext& context, NodeState& state,
+              std::function<void()> on_begun,
               std::function<void()> on_activated);
 
   void tick();
   // Returns whether work remains.
-  bool run_slice() { return epoch_ && epoch_->run_slice(); }
+  bool run_slice();
   NodeStatistics get_statistics() const;
 
  private:
@@ -31,6 +34,8 @@ class Participant {
   void receive_directive(pb::Directive& directive);
   void handle_directive(pb::Directive& directive);
   bool start_epoch(const pb::Directive& compressed);
+  void start_runtime();
+  void deliver_batches();
   void end_epoch();
   bool is_active() const { return epoch_ && epoch_->is_active(); }
   std::string describe_inactivity() const;
@@ -38,6 +43,7 @@ class Participant {
 
   const NodeContext& context_;
   NodeState& state_;
+  const std::function<void()> on_begun_;
   const std::function<void()> on_activated_;
   ReplicaServer replica_server_;
   PeerConnector connector_{context_};
@@ -48,6 +54,8 @@ class Participant {
   // Applies once epoch_ is activated.
   pb::DiskOwnerTable next_disk_owners_;
   std::vector<pb::Directive> deferred_directives_;
+  // With their senders, which may recover an epoch before this node does.
+  std::vector<std::pair<NodeIndex, pb::EventBatch>> undelivered_batches_;
   Time next_join_time_ = 0;
   Duration join_interval_ = 0;
 };

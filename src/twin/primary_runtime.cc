@@ -9,25 +9,6 @@
 
 namespace twinwarp {
 
-PrimaryRuntime::Active::Active(PrimaryRuntime& runtime)
-    : grants(runtime.context_, runtime.configuration_, runtime.state_.clock,
-             runtime.state_.tree,
-             [this](const pb::RevocationReply& reply) {
-               admission.handle_revocation(reply);
-             }),
-      admission(runtime.context_, runtime.state_.view, runtime.state_.clock,
-                runtime.state_.replicas, runtime.state_.loader, runtime.writer_,
-                runtime.state_.gate_sources, runtime.state_.write_order,
-                runtime.state_.memory, runtime.state_.tree, grants,
-                [&runtime](const ReadingSet& readings) {
-                  runtime.statistics_.admitted_reading_count += readings.size();
-                  runtime.has_new_readings_ = true;
-                  runtime.timeline_.add_readings(readings);
-                }),
-      maintainer(runtime.context_, runtime.state_.view, runtime.state_.replicas,
-                 runtime.state_.segments, runtime.state_.loader,
-                 runtime.state_.scrubber) {}
-
 PrimaryRuntime::PrimaryRuntime(const NodeContext& context, NodeState& state,
                                const pb::Configuration& configuration,
                                PeerMonitor& monitor, LogWriter& writer,
@@ -42,17 +23,41 @@ PrimaryRuntime::PrimaryRuntime(const NodeContext& context, NodeState& state,
       has_lps_(!list_primary_lps(configuration, context.get_index()).empty()),
       links_(context, configuration.epoch(), monitor),
       timeline_(context, configuration, state.replicas, state.clock, links_,
-                state.window, std::move(snapshot)) {}
+                state.window, std::move(snapshot)),
+      grants_(
+          context, configuration, state.clock, state.tree,
+          std::bind_front(&PrimaryAdmission::handle_revocation, &admission_)),
+      admission_(context, state.view, state.clock, state.replicas, state.loader,
+                 writer, state.gate_sources, state.write_order, state.memory,
+                 state.tree, grants_, [this](const ReadingSet& readings) {
+                   statistics_.admitted_reading_count += readings.size();
+                   has_new_readings_ = true;
+                   timeline_.add_readings(readings);
+                 }) {
+  admission_.record_commit(timeline_.get_final_time());
+}
+
+void PrimaryRuntime::start_running() {
+  is_running_ = true;
+  for (const auto& [source, time] :
+       std::exchange(state_.source_watermarks, {})) {
+    if (time >= timeline_.get_final_time())
+      grants_.record_watermark(source, time);
+  }
+}
 
 void PrimaryRuntime::handle_wave(const pb::Directive& directive) {
   const pb::Directive::Wave& wave = directive.wave();
   ClusterView& view = state_.view;
   is_history_complete_ = directive.is_history_complete();
-  if (!active_) active_.emplace(*this);
-  active_->admission.record_commit(directive.commit_time());
+  if (!maintainer_) {
+    maintainer_.emplace(context_, view, state_.replicas, state_.segments,
+                        state_.loader, state_.scrubber);
+  }
+  admission_.record_commit(directive.commit_time());
   view.flow = wave.has_flow() ? std::optional(wave.flow()) : std::nullopt;
   view.limiting_source = wave.limiting_source();
-  active_->admission.handle_wave(wave);
+  admission_.handle_wave(wave);
   timeline_.close_time(wave.close_time(), wave.is_bulk());
   if (wave.has_bulk_split_time()) {
     timeline_.split_bulk_step(wave.bulk_split_time());
@@ -76,7 +81,7 @@ pb::SwitchReport PrimaryRuntime::handle_switch_directive(
       versions.prepare_revision(directive.revision_id(), directive.source())
           .ok() &&
       versions.record_switches(directive.switches()).ok());
-  report.set_last_reading_time(active_->admission.set_time_limit(
+  report.set_last_reading_time(admission_.set_time_limit(
       directive.has_admission_limit() ? directive.admission_limit()
                                       : kMaxTime));
   return report;
@@ -89,7 +94,7 @@ void PrimaryRuntime::handle_batch(NodeIndex sender,
 
 void PrimaryRuntime::admit_readings(const pb::AdmitRequest& request,
                                     Callback<pb::AdmitReply> reply) {
-  active_->admission.admit_readings(request, std::move(reply));
+  admission_.admit_readings(request, std::move(reply));
 }
 
 absl::StatusOr<pb::SpeculativeReply> PrimaryRuntime::read_state(
@@ -112,8 +117,9 @@ absl::StatusOr<pb::SpeculativeReply> PrimaryRuntime::read_state(
 
 void PrimaryRuntime::tick() {
   writer_.tick();
-  active_->admission.tick();
-  active_->maintainer.tick(is_history_complete_);
+  admission_.tick();
+  if (!is_active()) return;
+  maintainer_->tick(is_history_complete_);
   update_statistics();
 }
 
@@ -127,28 +133,29 @@ bool PrimaryRuntime::run_slice() {
 }
 
 void PrimaryRuntime::update_grant(bool is_engine_idle) {
-  GrantIssuer& grants = active_->grants;
-  if (!has_lps_ || !grants.is_granting()) return;
-  links_.acknowledge_batches(grants);
-  if (grants.get_granted_time() >= grants.get_target_time()) return;
+  if (!has_lps_ || !grants_.is_granting()) return;
+  links_.acknowledge_batches(grants_);
+  if (grants_.get_granted_time() >= grants_.get_target_time()) return;
   // In a rollback cascade, each slice would rewrite the same history.
   if (is_engine_idle && !timeline_.has_backlog() &&
       writer_.get_undurable_time() == kMaxTime &&
-      links_.get_unacknowledged_time() > grants.get_target_time()) {
-    timeline_.write_history_through(grants.get_target_time(), writer_);
+      links_.get_unacknowledged_time() > grants_.get_target_time()) {
+    timeline_.write_history_through(grants_.get_target_time(), writer_);
   }
   const Time unfinished_time = timeline_.get_unfinished_time();
   // A busy engine would raise the grant a little with each slice.
-  if (!is_engine_idle && unfinished_time <= grants.get_target_time()) return;
-  grants.raise_grant(std::min({unfinished_time, writer_.get_undurable_time(),
-                               links_.get_unacknowledged_time(),
-                               active_->admission.get_queued_time()}) -
-                         1,
-                     writer_.get_durable_batch_count());
+  if (!is_engine_idle && unfinished_time <= grants_.get_target_time()) return;
+  grants_.raise_grant(std::min({unfinished_time, writer_.get_undurable_time(),
+                                links_.get_unacknowledged_time(),
+                                admission_.get_queued_time()}) -
+                          1,
+                      writer_.get_durable_batch_count());
 }
 
-void PrimaryRuntime::abort_requests() {
-  if (active_) active_->admission.abort_requests();
+void PrimaryRuntime::end_epoch() {
+  admission_.abort_requests();
+  for (const auto& [source, watermarks] : grants_.get_sources())
+    state_.source_watermarks[source] = watermarks.received;
 }
 
 void PrimaryRuntime::report_wave(const ParticipantMachine::Wave& wave,
@@ -167,10 +174,10 @@ void PrimaryRuntime::report_wave(const ParticipantMachine::Wave& wave,
   if (const auto time = timeline_.get_unwritten_time()) {
     report.set_unwritten_time(*time);
   }
-  report.set_missing_segment_count(active_->maintainer.get_missing_count() +
-                                   active_->maintainer.get_unverified_count() +
+  report.set_missing_segment_count(maintainer_->get_missing_count() +
+                                   maintainer_->get_unverified_count() +
                                    state_.missing_record_count);
-  report.set_lost_segment_count(active_->maintainer.get_lost_count());
+  report.set_lost_segment_count(maintainer_->get_lost_count());
   report.set_committed_event_count(engine.committed_count);
   report.set_rolled_back_count(engine.rolled_back_count);
   if (has_lps_) {
@@ -180,8 +187,8 @@ void PrimaryRuntime::report_wave(const ParticipantMachine::Wave& wave,
   report.set_is_ingest_blocked(has_lps_ &&
                                is_disk_full(context_.storage.get_space()));
   *report.mutable_flow() =
-      active_->admission.create_flow_report(report.is_ingest_blocked());
-  report.set_is_revocation_overdue(active_->grants.is_revocation_overdue());
+      admission_.create_flow_report(report.is_ingest_blocked());
+  report.set_is_revocation_overdue(grants_.is_revocation_overdue());
   add_warnings(report);
   // The maximum keeps the reports in order.
   reported_time_ = std::max(reported_time_, gvt.minimum_time);
@@ -210,7 +217,7 @@ void PrimaryRuntime::add_warnings(pb::Report& report) const {
   }
   if (const auto detour = context_.messenger.get_routes().describe_detour())
     report.add_problems(*detour);
-  for (const std::string& warning : active_->maintainer.get_warnings()) {
+  for (const std::string& warning : maintainer_->get_warnings()) {
     report.add_problems(warning);
   }
 }
@@ -232,9 +239,8 @@ void PrimaryRuntime::update_statistics() {
   statistics_.engine_memory_bytes = engine.memory_bytes;
   state_.memory.set_usage(MemoryConsumer::kEngine,
                           engine.memory_bytes + timeline_.get_bulk_bytes());
-  statistics_.missing_segment_count = active_->maintainer.get_missing_count();
-  statistics_.unverified_segment_count =
-      active_->maintainer.get_unverified_count();
+  statistics_.missing_segment_count = maintainer_->get_missing_count();
+  statistics_.unverified_segment_count = maintainer_->get_unverified_count();
   statistics_.damaged_segment_count = state_.segments.get_damaged_count();
   statistics_.scrubbed_bytes = state_.scrubber.get_read_bytes();
   statistics_.scrub_age = state_.scrubber.get_age();

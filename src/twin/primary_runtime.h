@@ -16,8 +16,9 @@
 
 namespace twinwarp {
 
-// Runs the LPs of which this node is the primary: from the first wave on, it
-// admits their readings, simulates them, logs their history and grants time.
+// Runs the LPs of which this node is the primary: admits their readings,
+// simulates them, logs their history and grants time. All of that may precede
+// the epoch's activation, for which only the verdicts and the coordinator wait.
 class PrimaryRuntime {
  public:
   // Builds the engine from `snapshot`. `configuration`, `monitor` and `writer`
@@ -27,41 +28,36 @@ class PrimaryRuntime {
                  LogWriter& writer, Snapshot snapshot,
                  NodeStatistics& statistics);
 
-  bool is_active() const { return active_.has_value(); }
+  void start_running();
+  bool is_running() const { return is_running_; }
+  bool is_active() const { return maintainer_.has_value(); }
   // The first wave activates the runtime.
   void handle_wave(const pb::Directive& directive);
   void handle_batch(NodeIndex sender, const pb::EventBatch& batch);
   void handle_acknowledgement(NodeIndex sender, std::uint64_t batch_count) {
     links_.record_acknowledgement(sender, batch_count);
   }
-  // Fails the requests in progress.
-  void abort_requests();
+  // Interrupts the requests in progress.
+  void end_epoch();
 
-  // These require is_active().
-  void record_commit(Time time) { active_->admission.record_commit(time); }
+  // These require is_running().
   void admit_readings(const pb::AdmitRequest& request,
                       Callback<pb::AdmitReply> reply);
-  absl::StatusOr<pb::SpeculativeReply> read_state(ObjectIndex object);
-  pb::SwitchReport handle_switch_directive(
-      const pb::SwitchDirective& directive);
   void tick();
   // Returns whether work remains.
   bool run_slice();
+  void update_grant(bool is_engine_idle);
+
+  // These require is_active().
+  void record_commit(Time time) { admission_.record_commit(time); }
+  absl::StatusOr<pb::SpeculativeReply> read_state(ObjectIndex object);
+  pb::SwitchReport handle_switch_directive(
+      const pb::SwitchDirective& directive);
   // Calls `send_report` once the reported history is durable.
   void report_wave(const ParticipantMachine::Wave& wave,
                    std::function<void(pb::Report)> send_report);
-  void update_grant(bool is_engine_idle);
 
  private:
-  // What exists once the runtime is activated.
-  struct Active {
-    explicit Active(PrimaryRuntime& runtime);
-
-    GrantIssuer grants;
-    PrimaryAdmission admission;
-    HistoryMaintainer maintainer;
-  };
-
   void add_warnings(pb::Report& report) const;
   void update_statistics();
 
@@ -75,7 +71,11 @@ class PrimaryRuntime {
   const bool has_lps_;
   EventLinks links_;
   LiveTimeline timeline_;
-  std::optional<Active> active_;
+  GrantIssuer grants_;
+  PrimaryAdmission admission_;
+  // From the activation on.
+  std::optional<HistoryMaintainer> maintainer_;
+  bool is_running_ = false;
   // The latest time that was reported.
   Time reported_time_ = kMinTime;
   // Readings were written since the last slice that finished its work.

@@ -10,6 +10,12 @@ MUTATIONS = [
         "if (!MUTANT && batch.check_awaited)",
     ),
     Mutation(
+        "reply_before_activation",
+        "ingest/primary_admission.cc",
+        "!is_activated_ ||",
+        "!MUTANT && ORIGINAL",
+    ),
+    Mutation(
         "admit_change_of_earlier_epoch",
         "twin/admission_dispatcher.cc",
         "request->message.has_epoch() &&",

@@ -1,0 +1,99 @@
+// Tests of what primaries do between their recovery and the activation.
+
+#include "scripted/cluster_fixture.h"
+
+namespace twinwarp::scripted {
+namespace {
+
+// The log of LP 5 shares no member with that of LP 0, nor with the voters.
+class EpochStartTest : public ClusterFixture {
+ protected:
+  static constexpr LpIndex kStalledLp = 5;
+
+  EpochStartTest() {
+    ClusterOptions options{.node_count = 10};
+    options.settings.set_lateness(0);
+    start_cluster(options).run_for(kSecond);
+  }
+
+  std::uint64_t get_epoch() {
+    return get_cluster().get_service(0).get_configuration().epoch();
+  }
+  // Starts an epoch that is not activated while kStalledLp cannot write.
+  void start_stalled_epoch() {
+    set_quorum_stalled(kStalledLp, true);
+    set_lateness(0);
+    get_cluster().run_for(30 * kMillisecond);
+  }
+  // Sends one reading and its watermark to each LP, each from its own source.
+  void submit_watermarks(Time time) {
+    for (const LpIndex lp : get_cluster().list_nodes()) {
+      submit_batch(lp, {.source = std::to_string(lp),
+                        .watermark = time,
+                        .readings = {{time, lp}}});
+    }
+  }
+};
+
+TEST_F(EpochStartTest, AReadingIsStoredEarlyButItsVerdictAwaitsTheActivation) {
+  ScriptedCluster& cluster = get_cluster();
+  const std::uint64_t epoch = get_epoch();
+  start_stalled_epoch();
+  const auto result = submit_batch(0, {.readings = {{cluster.get_time(), 0}}});
+  cluster.run_for(30 * kMillisecond);
+  EXPECT_EQ(cluster.get_service(1).get_statistics().unsealed_reading_count, 1);
+  EXPECT_FALSE(result->has_value());
+  ASSERT_EQ(get_epoch(), epoch);
+
+  set_quorum_stalled(kStalledLp, false);
+  EXPECT_EQ(cluster.wait_for_result(result).value().admissions.at(0),
+            Admission::kAccepted);
+}
+
+TEST_F(EpochStartTest, AnEventReachesAPrimaryThatRecoversLater) {
+  ScriptedCluster& cluster = get_cluster();
+  cluster.get_machine(kForwardingReceiver).is_paused = true;
+  set_lateness(0);
+  cluster.run_for(20 * kMillisecond);
+  submit_batch(0, {.readings = {{cluster.get_time(), 0, kForwardedSequence}}});
+  cluster.run_for(20 * kMillisecond);
+  cluster.get_machine(kForwardingReceiver).is_paused = false;
+  cluster.run_for(30 * kMillisecond);
+  const std::uint64_t epoch = get_epoch();
+
+  ASSERT_TRUE(wait_for_commit(0));
+  EXPECT_EQ(get_epoch(), epoch);
+  EXPECT_EQ(count_readings(0, 0), 1);
+}
+
+TEST_F(EpochStartTest, AnInterruptedRequestIsAccepted) {
+  ScriptedCluster& cluster = get_cluster();
+  set_quorum_stalled(kStalledLp, true);
+  const auto result = submit_batch(
+      0, {.readings = {{cluster.get_time() + kSecond, kStalledLp}}});
+  cluster.run_for(10 * kMillisecond);
+  start_stalled_epoch();
+  set_quorum_stalled(kStalledLp, false);
+  EXPECT_EQ(cluster.wait_for_result(result).value().admissions.at(0),
+            Admission::kAccepted);
+}
+
+TEST_F(EpochStartTest, TheFirstCommitNeedsNoAnswerToAWave) {
+  ScriptedCluster& cluster = get_cluster();
+  submit_watermarks(cluster.get_time());
+  cluster.run_for(200 * kMillisecond);
+  const std::uint64_t epoch = get_epoch();
+  start_stalled_epoch();
+  const Time watermark = cluster.get_time();
+  submit_watermarks(watermark);
+  cluster.run_for(30 * kMillisecond);
+  cluster.get_network().cut_links(3, cluster.list_nodes());
+  set_quorum_stalled(kStalledLp, false);
+  cluster.run_for(40 * kMillisecond);
+
+  EXPECT_GT(get_epoch(), epoch);
+  EXPECT_GT(read_commit_point(0).value(), watermark - 10 * kMillisecond);
+}
+
+}  // namespace
+}  // namespace twinwarp::scripted
