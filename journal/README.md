@@ -38,6 +38,7 @@ describes the code of its time. The [docs](../docs) describe the present.
 - [Backup and restore](backup.md)
 - [Renewing certificates, and what an ingest token may read](credential-renewal.md)
 - [Drains and joins](planned-moves.md)
+- [The cheap epoch](cheap-epoch.md)
 - [Repair as a bulk path](repair.md)
 - [Catching up in bulk steps](bulk-catch-up.md)
 - [Delta-encoding states without the model](packed-history.md)

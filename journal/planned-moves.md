@@ -1,5 +1,7 @@
 # Drains and joins
 
+[The cheap epoch](cheap-epoch.md#moves) has replaced this design.
+
 ## Problem
 
 A drain ended the epoch at once, and commit stopped until every tail was copied. With `lateness` 1 s, an independent check saw a

@@ -1,4 +1,4 @@
-# drain_copies_tail_states (open)
+# drain_copies_tail_states
 
 - **Found by** the fault simulator: seed 100024573 at 0f12ce4.
 - **Showed** as a commit lag above 2 s during a drain, without any fault.
@@ -16,8 +16,6 @@
   | 240 s | none | 2,471 ms | 3.99 s |
 
   The relay that delays the packets may also limit their bandwidth. The time of the drain does not matter, because segments are staggered.
-- **Not fixed.** No change was built; these were rejected on paper:
-  - Prefetching states is the real fix, but needs a new protocol. A `HistoryCursor` is valid only while the source neither seals nor revokes, and
-    it does both until it is fenced. A mistake there would corrupt history, and this fault costs only time.
-  - Larger pages would make the seed pass, but not the last row, which has no added delay. They also use more of the send queues.
-- **Test:** `tests/known_issues/scale/drain_copies_tail_states.py`. The simulator's check is unchanged, so a long run can meet this fault again.
+- **Fix:** new members copy the whole tail in the background, and [no node becomes a primary before it has the tail](../cheap-epoch.md#moves).
+  The third row then had recoveries of 85 and 68 ms, and a highest lag of 1.74 s.
+- **Tests:** `MemberChangeTest`, `PrimarySelectionTest`.

@@ -434,7 +434,8 @@ void Coordinator::start_recovery() {
   place_lps(previous, get_drained_nodes(), context_.model.lp_count,
             context_.get_replica_count(), configuration_);
   state_.balancer.apply_plan(configuration_);
-  select_primaries(previous, configuration_);
+  has_deferred_primaries_ = select_primaries(
+      previous, state_.complete_epoch == previous.epoch(), configuration_);
   set_epoch_ends(previous, proposer_.get_value(), state_.complete_epoch,
                  configuration_);
 
@@ -547,23 +548,17 @@ bool Coordinator::supervise_membership() {
   membership_.set_lost_nodes(get_lost_nodes());
   const std::set<NodeIndex> excluded = get_excluded_nodes();
   const bool is_blocked = machine_.get_phase() == Phase::kBlocked;
-  // Only a new epoch drops the tails of a move that is no longer needed.
+  const bool may_return_primaries =
+      has_deferred_primaries_ &&
+      state_.complete_epoch == configuration_.epoch();
   if (!membership_.needs_new_epoch(configuration_, excluded, is_blocked) &&
-      !move_) {
+      !may_return_primaries) {
     return false;
   }
-  auto members = membership_.plan_members(configuration_, excluded);
-  if (!members || is_blocked) return true;
-  if (!driver_ || !driver_->get_report() ||
-      !machine_.may_start_move(driver_->get_commit_time(),
-                               context_.get_running_time())) {
-    return false;
-  }
-  if (!move_ || !move_->has_members(*members)) {
-    move_.emplace(context_, proposer_, *std::move(members),
-                  get_drained_nodes());
-  }
-  return move_->is_prepared();
+  return is_blocked || membership_.is_change_forced(configuration_, excluded) ||
+         (driver_ && driver_->get_report() &&
+          machine_.may_start_move(driver_->get_commit_time(),
+                                  context_.get_running_time()));
 }
 
 bool Coordinator::supervise_catch_up() {

@@ -15,7 +15,6 @@
 #include "control/coordinator_state.h"
 #include "control/fence_table.h"
 #include "control/input_sequencer.h"
-#include "control/planned_move.h"
 #include "control/revision_switcher.h"
 #include "sources/hold_manager.h"
 
@@ -153,7 +152,8 @@ class Coordinator {
   std::vector<pb::DurableWatermark> early_watermarks_;
   std::optional<CommitDriver> driver_;
   std::optional<RevisionSwitcher> switcher_;
-  std::optional<PlannedMove> move_;
+  // The result of select_primaries.
+  bool has_deferred_primaries_ = false;
 };
 
 }  // namespace twinwarp

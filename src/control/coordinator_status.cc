@@ -46,7 +46,9 @@ pb::ClusterStatus Coordinator::get_status() const {
   const pb::Report& report = *driver_->get_report();
   status.set_holding_commit(driver_->describe_limit());
   *status.mutable_flow_limit() = driver_->get_flow_limit();
-  status.set_missing_segment_count(report.missing_segment_count());
+  // The move that follows may need further copies.
+  status.set_missing_segment_count(std::max<std::uint64_t>(
+      report.missing_segment_count(), has_deferred_primaries_));
   status.set_lost_segment_count(report.lost_segment_count());
   status.set_committed_event_count(report.committed_event_count());
   status.set_rolled_back_count(report.rolled_back_count());
@@ -67,7 +69,7 @@ pb::ClusterStatus Coordinator::get_status() const {
 
   bool is_healthy = are_sources_current && !driver_->is_stalled() &&
                     !membership_.has_suspects(configuration_) &&
-                    report.missing_segment_count() == 0 &&
+                    status.missing_segment_count() == 0 &&
                     status.now() - status.commit_point() <
                         std::max(kCurrentSourceLag,
                                  context_.get_settings().lateness() + kSecond);

@@ -182,28 +182,15 @@ bool Membership::needs_new_epoch(const pb::Configuration& current,
   });
 }
 
-std::optional<std::vector<pb::Member>> Membership::plan_members(
-    const pb::Configuration& current,
-    const std::set<NodeIndex>& drained) const {
-  if (has_suspects(current)) return std::nullopt;
-  std::set<NodeIndex> joining;
-  for (const auto& [index, node] : nodes_) {
-    if (!can_join(index, false)) continue;
-    if (!node.is_evicted) return std::nullopt;
-    joining.insert(index);
-  }
-  std::vector<pb::Member> members;
-  for (const auto& [index, state] : choose_states(drained, joining)) {
-    if (state == pb::Member::RELIEVED &&
-        !list_replica_lps(current, index).empty()) {
-      return std::nullopt;
-    }
-    members.push_back(joining.contains(index)
-                          ? detector_.get_probe(index).member
-                          : nodes_.at(index).member);
-    members.back().set_state(state);
-  }
-  return members;
+bool Membership::is_change_forced(const pb::Configuration& current,
+                                  const std::set<NodeIndex>& drained) const {
+  return has_suspects(current) ||
+         std::ranges::any_of(choose_states(drained), [&](const auto& entry) {
+           const auto [index, state] = entry;
+           return (is_member(index) && can_join(index, false)) ||
+                  (state == pb::Member::RELIEVED &&
+                   !list_replica_lps(current, index).empty());
+         });
 }
 
 void Membership::relieve_node(NodeIndex node) {
@@ -477,19 +464,15 @@ std::size_t Membership::count_relieved() const {
 }
 
 std::map<NodeIndex, pb::Member::State> Membership::choose_states(
-    const std::set<NodeIndex>& drained,
-    const std::set<NodeIndex>& joining) const {
+    const std::set<NodeIndex>& drained) const {
   const Time now = context_.get_running_time();
   std::map<NodeIndex, pb::Member::State> states;
   std::uint32_t active_count = 0;
   for (const auto& [index, node] : nodes_) {
     pb::Member::State& state = states[index];
-    const pb::Member& member = joining.contains(index)
-                                   ? detector_.get_probe(index).member
-                                   : node.member;
-    if (node.is_evicted && !joining.contains(index)) {
+    if (node.is_evicted) {
       state = pb::Member::EVICTED;
-    } else if (drained.contains(index) || member.is_tiebreaker()) {
+    } else if (drained.contains(index) || node.member.is_tiebreaker()) {
       state = pb::Member::DRAINED;
     } else if (node.relief.end_time > now) {
       state = pb::Member::RELIEVED;

@@ -42,11 +42,9 @@ class Membership {
                        const std::set<NodeIndex>& drained,
                        bool ignores_quarantine);
 
-  // Returns the members that the next epoch is expected to have, or nothing if
-  // a failure requires it to start at once.
-  std::optional<std::vector<pb::Member>> plan_members(
-      const pb::Configuration& current,
-      const std::set<NodeIndex>& drained) const;
+  // Whether a failure requires the next epoch to start at once.
+  bool is_change_forced(const pb::Configuration& current,
+                        const std::set<NodeIndex>& drained) const;
 
   // These are the last of the drained nodes to get LPs when too few others can.
   void set_lost_nodes(std::set<NodeIndex> nodes) {
@@ -112,8 +110,7 @@ class Membership {
   bool is_degraded(const Node& node) const;
   std::size_t count_relieved() const;
   std::map<NodeIndex, pb::Member::State> choose_states(
-      const std::set<NodeIndex>& drained,
-      const std::set<NodeIndex>& joining = {}) const;
+      const std::set<NodeIndex>& drained) const;
 
   const NodeContext& context_;
   std::map<NodeIndex, Node> nodes_;

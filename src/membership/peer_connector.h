@@ -4,17 +4,10 @@
 #include <deque>
 #include <set>
 #include <utility>
-#include <vector>
 
 #include "cluster/node_context.h"
-#include "membership/membership.pb.h"
 
 namespace twinwarp {
-
-// Returns the peers that `node` may need in an epoch after `configuration`.
-pb::ConnectionPlan plan_connections(const pb::Configuration& configuration,
-                                    NodeIndex node,
-                                    std::uint32_t replica_count);
 
 // Opens connections before an epoch needs them, because their TLS handshakes
 // would be a large part of its stall. See journal/failover.md.
@@ -22,14 +15,18 @@ class PeerConnector {
  public:
   explicit PeerConnector(const NodeContext& context);
 
-  // Connects slowly to the peers of plan_connections.
+  // Connects to the peers that this node may need in a later epoch.
   void start_epoch(const pb::Configuration& activated);
   void tick();
+  // Whether this node is a replica but no primary, as after a rejoin, and has
+  // peers left. It connects quickly, and should become a primary afterwards.
+  bool is_preparing() const {
+    return is_standby_ && (!queued_links_.empty() || pending_count_ > 0);
+  }
 
  private:
   using Link = std::pair<NodeIndex, Lane>;
 
-  void queue_links(const pb::ConnectionPlan& plan);
   void open_link(Link link);
   void record_attempt(Link link, bool is_open);
 
@@ -39,8 +36,7 @@ class PeerConnector {
   std::set<Link> open_links_;
   std::size_t pending_count_ = 0;
   Time next_connection_time_ = 0;
-  // The coordinators that wait for the queue to empty.
-  std::vector<Callback<pb::Empty>> waiters_;
+  bool is_standby_ = false;
 };
 
 }  // namespace twinwarp

@@ -4,6 +4,8 @@
 #include <cstddef>
 #include <deque>
 #include <map>
+#include <string>
+#include <tuple>
 #include <utility>
 #include <vector>
 
@@ -14,8 +16,52 @@ namespace {
 
 class PrimarySelector {
  public:
-  explicit PrimarySelector(pb::Configuration& configuration)
-      : configuration_(configuration) {}
+  PrimarySelector(const pb::Configuration& previous, pb::Configuration& next)
+      : previous_(previous), configuration_(next) {}
+
+  bool has_tail(LpIndex lp, NodeIndex node) const {
+    return !previous_.lps().empty() &&
+           std::ranges::count(list_log_members(previous_, lp), node) > 0 &&
+           find_member(previous_, node)->incarnation() ==
+               find_member(configuration_, node)->incarnation();
+  }
+
+  // Returns whether a previous replica has replaced a member of `lp`, because
+  // no replica has the tail.
+  bool retain_replica(LpIndex lp) {
+    const auto can_lead = [&](NodeIndex node) {
+      const pb::Member& member = *find_member(configuration_, node);
+      return member.state() == pb::Member::ACTIVE && !member.is_silent() &&
+             has_tail(lp, node);
+    };
+    if (previous_.lps().empty() ||
+        std::ranges::any_of(get_replicas(configuration_, lp), can_lead)) {
+      return false;
+    }
+    const auto& candidates = get_replicas(previous_, lp);
+    const auto retained = std::ranges::find_if(candidates, can_lead);
+    if (retained == candidates.end()) return false;
+    pb::LpPlacement& placement =
+        *configuration_.mutable_lps(static_cast<int>(lp));
+    std::vector<NodeIndex> members = list_log_members(configuration_, lp);
+    const auto last_replica = members.begin() + placement.replicas_size() - 1;
+    // No zone gains a member if it has one besides the preferred primary.
+    auto replaced = std::ranges::find(members, *retained);
+    if (const std::string& zone =
+            find_member(configuration_, *retained)->zone();
+        replaced == members.end() && !zone.empty()) {
+      replaced =
+          std::find_if(members.begin() + 1, members.end(), [&](NodeIndex node) {
+            return find_member(configuration_, node)->zone() == zone;
+          });
+    }
+    if (replaced == members.end()) replaced = last_replica;
+    *replaced = *retained;
+    if (replaced > last_replica) std::iter_swap(replaced, last_replica);
+    placement.mutable_replicas()->Assign(members.begin(), last_replica + 1);
+    placement.mutable_witnesses()->Assign(last_replica + 1, members.end());
+    return true;
+  }
 
   bool is_eligible(LpIndex lp, NodeIndex node) const {
     return is_replica(configuration_, lp, node) &&
@@ -33,8 +79,9 @@ class PrimarySelector {
   void assign_to_least_loaded(LpIndex lp) {
     assign_lp(lp, std::ranges::min(get_replicas(configuration_, lp), {},
                                    [&](NodeIndex node) {
-                                     return std::pair(!is_eligible(lp, node),
-                                                      lps_[node].size());
+                                     return std::tuple(!is_eligible(lp, node),
+                                                       !has_tail(lp, node),
+                                                       lps_[node].size());
                                    }));
   }
 
@@ -70,6 +117,7 @@ class PrimarySelector {
     return false;
   }
 
+  const pb::Configuration& previous_;
   pb::Configuration& configuration_;
   // By primary.
   std::map<NodeIndex, std::set<LpIndex>> lps_;
@@ -77,17 +125,33 @@ class PrimarySelector {
 
 }  // namespace
 
-void select_primaries(const pb::Configuration& previous,
-                      pb::Configuration& next) {
-  PrimarySelector selector(next);
+bool select_primaries(const pb::Configuration& previous,
+                      bool is_previous_complete, pb::Configuration& next) {
+  PrimarySelector selector(previous, next);
+  bool has_deferred_move = false;
   std::vector<LpIndex> orphans;
   std::set<NodeIndex> nodes;
   for (LpIndex lp = 0; std::cmp_less(lp, next.lps_size()); ++lp) {
-    nodes.insert(get_replicas(next, lp).begin(), get_replicas(next, lp).end());
-    NodeIndex primary = get_primary(next, lp);
-    if (find_member(next, primary)->is_demoted() && !previous.lps().empty())
-      primary = get_primary(previous, lp);
-    if (selector.is_eligible(lp, primary)) {
+    has_deferred_move |= selector.retain_replica(lp);
+    const auto& replicas = get_replicas(next, lp);
+    nodes.insert(replicas.begin(), replicas.end());
+    const auto can_lead = [&](NodeIndex node) {
+      return selector.is_eligible(lp, node) && selector.has_tail(lp, node);
+    };
+    NodeIndex primary = replicas[0];
+    // After a cold start, no replica is known to have the tail.
+    const bool has_candidate = std::ranges::any_of(replicas, can_lead);
+    if (has_candidate) {
+      const NodeIndex former = get_primary(previous, lp);
+      const bool is_demoted = find_member(next, primary)->is_demoted();
+      // Only the previous primary is sure to have all of the tail.
+      const bool is_ready =
+          selector.has_tail(lp, primary) &&
+          (is_previous_complete || primary == former || !can_lead(former));
+      has_deferred_move |= !is_ready && !is_demoted;
+      if (is_demoted || !is_ready) primary = former;
+    }
+    if (has_candidate ? can_lead(primary) : selector.is_eligible(lp, primary)) {
       selector.assign_lp(lp, primary);
     } else {
       orphans.push_back(lp);
@@ -96,6 +160,7 @@ void select_primaries(const pb::Configuration& previous,
   for (const LpIndex lp : orphans) selector.assign_to_least_loaded(lp);
   selector.limit_lp_counts(
       std::max<std::size_t>(1, 2 * next.lps_size() / nodes.size()));
+  return has_deferred_move;
 }
 
 bool has_replaceable_primary(const pb::Configuration& configuration,

@@ -11,6 +11,7 @@
 #include "history/segment_store.h"
 #include "ingest/gate_sources.h"
 #include "ingest/write_order.h"
+#include "membership/peer_connector.h"
 #include "query/query_service.h"
 #include "replication/replica_store.h"
 #include "replication/segment_loader.h"
@@ -31,7 +32,8 @@ struct NodeState {
         loader(context, view, segments),
         queries(context, view, memory, segments, replicas, loader),
         gate_sources(context, view),
-        tree(context) {}
+        tree(context),
+        connector(context) {}
 
   ClusterView view;
   ClusterClock clock;
@@ -50,6 +52,7 @@ struct NodeState {
   CatchUpWindow window;
   // See TwinService::set_missing_record_count.
   std::uint64_t missing_record_count = 0;
+  PeerConnector connector;
 };
 
 }  // namespace twinwarp

@@ -41,7 +41,7 @@ void Participant::tick() {
        .live_timeout = context_.get_failure_timeout() / 2,
        .transfer_timeout = context_.get_silent_link_timeout() / 3});
   if (epoch_) epoch_->tick();
-  connector_.tick();
+  state_.connector.tick();
   const Time now = context_.get_running_time();
   requests_.expire_requests(now);
   const bool is_connected = epoch_ && epoch_->is_connected();
@@ -213,7 +213,7 @@ void Participant::handle_directive(pb::Directive& directive) {
       state_.view.is_connected = true;
       context_.network.get_disk_owners().adopt_table(next_disk_owners_);
       context_.record_members(state_.view.configuration);
-      connector_.start_epoch(state_.view.configuration);
+      state_.connector.start_epoch(state_.view.configuration);
       on_activated_();
       start_runtime();
     }

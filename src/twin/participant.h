@@ -5,7 +5,6 @@
 #include <utility>
 #include <vector>
 
-#include "membership/peer_connector.h"
 #include "replication/replica_server.h"
 #include "twin/admission_dispatcher.h"
 #include "twin/epoch_session.h"
@@ -46,7 +45,6 @@ class Participant {
   const std::function<void()> on_begun_;
   const std::function<void()> on_activated_;
   ReplicaServer replica_server_;
-  PeerConnector connector_{context_};
   NodeStatistics statistics_;
   AdmissionDispatcher requests_{
       absl::FailedPreconditionError(describe_inactivity())};

@@ -41,7 +41,7 @@ void PrimaryRuntime::start_running() {
   is_running_ = true;
   for (const auto& [source, time] :
        std::exchange(state_.source_watermarks, {})) {
-    if (time >= timeline_.get_final_time())
+    if (has_lps_ && time >= timeline_.get_final_time())
       grants_.record_watermark(source, time);
   }
 }
@@ -174,9 +174,9 @@ void PrimaryRuntime::report_wave(const ParticipantMachine::Wave& wave,
   if (const auto time = timeline_.get_unwritten_time()) {
     report.set_unwritten_time(*time);
   }
-  report.set_missing_segment_count(maintainer_->get_missing_count() +
-                                   maintainer_->get_unverified_count() +
-                                   state_.missing_record_count);
+  report.set_missing_segment_count(
+      maintainer_->get_missing_count() + maintainer_->get_unverified_count() +
+      state_.missing_record_count + (state_.connector.is_preparing() ? 1 : 0));
   report.set_lost_segment_count(maintainer_->get_lost_count());
   report.set_committed_event_count(engine.committed_count);
   report.set_rolled_back_count(engine.rolled_back_count);

@@ -214,9 +214,12 @@ TEST_F(StaleNodeTest, AFormerRetentionDoesNotHideMissingSegments) {
   ASSERT_TRUE(cluster.run_until(10 * kSecond, [&] {
     return list_members(0, pb::Member::EVICTED).empty();
   }));
-  // Only the first wave has been reported. The node lacks at least three
-  // segments of each of its three LPs.
-  cluster.run_for(options.settings.round_interval() / 4);
+  // The node lacks the tails of its five logs, and then at least three segments
+  // of each of its three LPs.
+  for (const Time end_time = cluster.get_time() + kSecond;
+       cluster.get_time() < end_time;) {
+    ASSERT_GE(read_status(0).missing_segment_count(), 5);
+  }
   EXPECT_GE(read_status(0).missing_segment_count(), 9);
 }
 

@@ -3,7 +3,7 @@
 namespace twinwarp::scripted {
 namespace {
 
-class PlannedMoveTest : public ClusterFixture {
+class MemberChangeTest : public ClusterFixture {
  protected:
   static constexpr int kTailSize = 40000;
   // Copying the tail takes 160 ms more, at 4 ms for each page.
@@ -49,7 +49,7 @@ class PlannedMoveTest : public ClusterFixture {
   Time advance_time_ = 0;
 };
 
-TEST_F(PlannedMoveTest, ADrainCopiesTheTailWhileCommitContinues) {
+TEST_F(MemberChangeTest, ADrainCopiesTheTailWhileCommitContinues) {
   ScriptedCluster& cluster = start_with_large_tail();
   ASSERT_TRUE(set_drained(1, true).ok());
   EXPECT_LT(measure_stall(3 * kSecond), kMaxStall);
@@ -63,7 +63,7 @@ TEST_F(PlannedMoveTest, ADrainCopiesTheTailWhileCommitContinues) {
   EXPECT_EQ(count_readings(3, 0), kTailSize);
 }
 
-TEST_F(PlannedMoveTest, ANodeCopiesTheTailBeforeItRejoins) {
+TEST_F(MemberChangeTest, ANodeCopiesTheTailBeforeItRejoins) {
   ScriptedCluster& cluster = start_with_large_tail();
   cluster.stop_nodes({2});
   ASSERT_TRUE(wait_for_commit(0, kSecond));
@@ -72,7 +72,7 @@ TEST_F(PlannedMoveTest, ANodeCopiesTheTailBeforeItRejoins) {
   EXPECT_TRUE(has_replica(2));
 }
 
-TEST_F(PlannedMoveTest, TheRetryOfADrainDoesNotUndoALaterUndrain) {
+TEST_F(MemberChangeTest, TheRetryOfADrainDoesNotUndoALaterUndrain) {
   ScriptedCluster& cluster = start_cluster({.node_count = 7});
   const auto start_command = [&](bool is_drained) {
     return start_future<bool>([&](const Callback<bool>& done) {
@@ -98,7 +98,7 @@ TEST_F(PlannedMoveTest, TheRetryOfADrainDoesNotUndoALaterUndrain) {
   }
 }
 
-TEST_F(PlannedMoveTest, OverlappingDrainsDoNotAddUpTheirStalls) {
+TEST_F(MemberChangeTest, OverlappingDrainsDoNotAddUpTheirStalls) {
   ScriptedCluster& cluster = start_cluster({.node_count = 12});
   for (const bool is_drained : {true, false, true}) {
     for (NodeIndex node = 6; node < 12; ++node) {

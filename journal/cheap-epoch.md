@@ -1,0 +1,59 @@
+# The cheap epoch
+
+**Problem.** A silent primary is to be replaced after 150 ms or less. By the lag model, 80 noisy machines then need 0.6 to 1.7 epochs a second.
+An epoch took about 190 ms on such machines, failed the requests in progress, and was assumed to be rare.
+
+## Where the time went
+
+The plan was to roll the engines back in memory. We first measured the CPU time of one node in one epoch, as the mean of 186, with 4,700 objects
+and 6,250 readings/s on each node. That is a node's share of the large plant on 160 machines.
+
+| Step | ms |
+|---|---|
+| Destroy the old engine | 0.4 |
+| Restore the LPs from their tails, which are in memory | 2.5 |
+| Build the engine | 2.4 |
+| Execute until the engine is idle | 2.1 |
+| Export the first history batch | 0.8 |
+
+**Wrong guess: the engines.** A rollback in place could save at most the first three rows, and the second overlaps the sync of the start record.
+It would need a second way to start an engine, with new owners for its objects, so it was not built. The time was in serial round trips, and in
+*barriers*, each of which waits for the slowest primary.
+
+| Change | Own gain |
+|---|---|
+| A coordinator that stays hands its register value to its next ballot | One round trip and one sync, instead of three and two. With a write in progress, two and two. |
+| Primaries run before the activation, and keep the watermarks of their sources | One barrier instead of two. Execution and the first batch overlap the activation. |
+| A primary repeats the requests that the change interrupts | In 30 changes under 37 gateways, the feed retried 2 requests instead of 23. |
+| Each interruption's [lag](#frequent-epochs) ends by itself | Interruptions of 200 ms every 900 ms add at most 400 ms. Before, the lag grew without limit. |
+
+An epoch number is still a ballot. A separate counter would save the remaining round trip, but linearizable reads, command fences and the
+what-if store all compare epochs with promises.
+
+The handover has no poll, so a coordinator that is cut off could depose its successor. It is therefore used only within two heartbeats of a quorum's
+support, and a voter refuses it after any other promise. That refusal also proves that no other node has written the register.
+
+Verdicts cannot precede the activation, even with unchanged members: an unchanged primary fences nobody, and so would discard what a primary of an
+abandoned epoch had acknowledged. For the same reason, early watermarks count only once their epoch is activated.
+
+A repeated request finds its own readings, as duplicates. They are reported as accepted only if this primary has kept its log, so no other request
+can have been told the same. Otherwise the request fails as before.
+
+## Moves
+
+A drain or a join had the new replicas prefetch readings, and copied the states while commit stood. The quorum log copies whole tails in the background,
+which leaves one copy on the critical path: to a new primary. So a node becomes a primary only if it was a member of the log, and a second epoch moves
+the LP once all copies are complete. A drain can give an LP three distant replicas; one old replica then stays for the first epoch.
+
+A joining node used to connect to its peers before its epoch, on the coordinator's request. It now does so between the two epochs.
+
+## Frequent epochs
+
+| What an epoch's end affects | Decision |
+|---|---|
+| Command fences, order tokens and announced closes | Void, as before. Their senders repeat them. |
+| Series claims, the late archive and what-if records, through `confirm_epoch` | Unchanged: a restart of a voter still starts an epoch. |
+| `epoch_ends` | Unchanged: one entry for each epoch, until history is complete. |
+| The lag that writers without a hold get after an interruption | It was kept until `lateness` after the *last* epoch, and so accumulated. Each interruption's part now ends by itself. |
+| The order of line-protocol heartbeats | It was forgotten, and now belongs to the node. |
+| Connections in advance | They started 1 s after the last epoch, and so possibly never. A queue that has started now continues. |
