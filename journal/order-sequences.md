@@ -22,4 +22,15 @@ in more digits than any limit has cannot wrap, so its fingerprints of earlier cy
 **Forgotten orders.** Each page of fingerprints has a range of sequences, which outlives it. An order in that range, and below
 all remembered pages, is listed as rejected, because a rush order looks the same. A what-if clears the range.
 
-**Not done.** The event-rate limit does not count the [order table](bugs/order_table_deltas_stall_node.md).
+**Fast lines.** Each start records the [whole table](bugs/order_table_deltas_stall_node.md), so the cost is the product of rate and size. One node on a busy host, one run of 8 s each:
+
+| Bodies a second | Orders | Highest lag, s | CPU | Peak memory, MiB |
+|---|---|---|---|---|
+| 10 | 100,000 | 1.2 | 29% | 204 |
+| 50 | 100,000 | 3.6 | 230% | 489 |
+| 200 | 100,000 | 29 | 568% | 1,819 |
+| 200 | 20,000 | 1.4 | 55% | 195 |
+| 1,000 | 10,000 | 2.1 | 94% | 314 |
+
+A source now limits that product to two million, but always takes one full request. Counting a full table in the event-rate limit would refuse fast plants that have no orders.
+A change that speeds up a line with a large plan is not checked.

@@ -11,3 +11,4 @@ Each replaces a known issue. None has a measured cost.
 | A run failed after 32 lost nodes | It backs off exponentially from the eighth loss of one node, which also bounds the harm if it is the cause | Counting the repeated losses of all nodes: the test of a rolling restart then failed |
 | A growing run cannot both finish and fit the budget | It fails, and names its largest object | |
 | A forecast that no longer fitted the remaining nodes stayed old, and reads said that it was being recomputed | Reads get the memory error | |
+| While a node kept restarting, the forecast was 61 s old: the ensemble of its predecessor was served until 60 s before the commit point | That limit is 55 s, which leaves room for the commit lag | |

@@ -205,7 +205,7 @@ struct Section {
   // The sum of the mean process times on the longest path.
   Duration travel_time = 0;
   std::int64_t capacity = 0;
-  // Of a gate whose own object takes less than a second: the time
+  // Of a source or gate whose own object takes less than a second: the time
   // between two parts that the slowest objects before and after it allow.
   Duration line_interval = 0;
   // Whether a counter or a completion bit is among those gates.

@@ -35,7 +35,8 @@ void assign_line_intervals(PlantDefinition& plant) {
   std::vector<double> rates;
   for (ObjectIndex index = 0; index < plant.objects.size(); ++index) {
     ObjectDefinition& object = plant.objects[index];
-    if ((!object.has_completion_sensor && !object.has_body_id_sensor) ||
+    if ((!object.has_completion_sensor && !object.has_body_id_sensor &&
+         object.type != ObjectType::kSource) ||
         object.parameters.process_time.mean >= kSecond) {
       continue;
     }

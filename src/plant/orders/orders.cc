@@ -86,6 +86,16 @@ void delay_source_part(Step& step, Duration delay = 1) {
       std::max(slot.ready_clock, step.get_core().work_clock + delay);
 }
 
+// The live twin records the whole table for each body that starts.
+std::size_t compute_max_planned_count(const Step& step) {
+  constexpr Duration kRecordingTimePerOrder = 500;
+  if (!step.is_live()) return kMaxPlannedOrderCount;
+  const Duration interval = std::max(step.get_parameters().process_time.mean,
+                                     step.get_object().section.line_interval);
+  return std::clamp<std::size_t>(interval / kRecordingTimePerOrder,
+                                 kMaxOrdersPerRequest, kMaxPlannedOrderCount);
+}
+
 // Returns whether `change`, whose ID is not in the table, adds an order.
 bool admit_order(Step& step, const OrderChange& change) {
   if (has_order_fingerprint(step.get_view(), change.id, change.sequence)) {
@@ -97,7 +107,7 @@ bool admit_order(Step& step, const OrderChange& change) {
     return false;
   }
   OrderTable table(step);
-  if (table.count_planned_orders() >= kMaxPlannedOrderCount) {
+  if (table.count_planned_orders() >= compute_max_planned_count(step)) {
     record_discrepancy(step, Discrepancy::kRejectedChange, change.id);
     return false;
   }

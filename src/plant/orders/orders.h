@@ -9,7 +9,7 @@
 
 namespace twinwarp::plant {
 
-// A source rejects further orders.
+// A source rejects further orders, and a fast one does so earlier.
 inline constexpr std::size_t kMaxPlannedOrderCount = 100000;
 // A source keeps this many started or skipped orders, and only fingerprints of
 // earlier ones; see plant/orders/evicted_orders.h.

@@ -112,6 +112,26 @@ TEST(OrdersTest, CostOfAnOrderDoesNotGrowWithThePlan) {
             15 * measure_order_cost(2500));
 }
 
+TEST(OrdersTest, FastLineLimitsThePlan) {
+  for (const auto& [cycle_time, expected_count] :
+       {std::pair(kMillisecond, 10000),
+        {6 * kMillisecond, 12000},
+        {kSecond, 15000}}) {
+    TestPlant plant(format_series({create_station("weld", cycle_time)}, {}));
+    for (int first = 0; first < 15000; first += 5000) {
+      nlohmann::json orders;
+      for (int index = first; index < first + 5000; ++index)
+        orders.push_back(
+            {{"id", fmt::format("V{}", index)}, {"sequence", index}});
+      plant.run_until(kSecond + kMicrosecond + first)
+          .add_changes(nlohmann::json{{"orders", orders}}.dump());
+    }
+    EXPECT_EQ(count_orders(plant.run_until(kSecond + 100 * kMicrosecond),
+                           OrderStatus::kPlanned),
+              expected_count);
+  }
+}
+
 TEST(OrdersTest, RandomUpdatesKeepThePlanInSequence) {
   TestPlant plant(format_series({create_station("weld", 10 * kSecond)}, {}));
   std::mt19937 random(1);
