@@ -22,7 +22,7 @@ It would need a second way to start an engine, with new owners for its objects, 
 
 | Change | Own gain |
 |---|---|
-| A coordinator that stays hands its register value to its next ballot | One round trip and one sync, instead of three and two. With a write in progress, two and two. |
+| A coordinator that stays hands its register value to its next ballot | One round trip and one sync, instead of three and two. The promises show whether a write in progress was chosen. |
 | Primaries run before the activation, and keep the watermarks of their sources | One barrier instead of two. Execution and the first batch overlap the activation. |
 | A primary repeats the requests that the change interrupts | In 30 changes under 37 gateways, the feed retried 2 requests instead of 23. |
 | Each interruption's [lag](#frequent-epochs) ends by itself | Interruptions of 200 ms every 900 ms add at most 400 ms. Before, the lag grew without limit. |

@@ -233,6 +233,8 @@ void Proposer::start_accept() {
     adopt_newest_value();
   }
   const int lost_count = state_.lost_nodes_size();
+  // A write that was in progress usually precedes the promises.
+  bool has_quorum_accepted = true;
   for (auto& [voter, link] : voters_) {
     const pb::VoterReply& grant =
         link.grant ? *link.grant : pb::VoterReply::default_instance();
@@ -240,6 +242,9 @@ void Proposer::start_accept() {
       if (!is_declared_lost(state_, skipped))
         *state_.add_lost_nodes() = create_lost_node(state_, skipped);
     }
+    has_quorum_accepted &=
+        !link.grant || get_order(grant.voter().value().version()) ==
+                           get_order(value_.version());
     link = {.has_state =
                 handover_ && handover_->voters_with_state.contains(voter)};
   }
@@ -248,7 +253,8 @@ void Proposer::start_accept() {
   phase_start_time_ = context_.get_running_time();
   if (!handover_ || state_.lost_nodes_size() > lost_count)
     return write_state([](pb::ControlState&) {}, std::move(on_elected_));
-  if (!handover_->is_chosen) return confirm_leadership(std::move(on_elected_));
+  if (!handover_->is_chosen && !has_quorum_accepted)
+    return confirm_leadership(std::move(on_elected_));
   confirm_leadership([] {});
   on_elected_();
 }

@@ -117,15 +117,19 @@ TEST_F(ProposerTest, ContinuesAChosenValueAfterThePromisesAlone) {
 
 TEST_F(ProposerTest, WritesBackAHandoverThatIsNotChosen) {
   elect_proposer();
-  proposer_->write_commit_time(5, {}, [] {});
-  cluster_.run_for(3 * kMillisecond);
-  accepts_ = {};
-  start_proposer(proposer_->create_handover().value());
-  send_replies({0, 1, 2});
-  EXPECT_FALSE(is_elected_);
-  send_replies({0, 1, 2});
-  EXPECT_TRUE(is_elected_);
-  EXPECT_EQ(proposal_.commit_time(), 5);
+  for (const NodeIndex accepted_count : {2, 3}) {
+    proposer_->write_commit_time(accepted_count, {}, [] {});
+    cluster_.run_for(3 * kMillisecond);
+    accepts_ = {};
+    for (NodeIndex voter = 0; voter < accepted_count; ++voter)
+      *get_state(voter).mutable_value() = proposal_;
+    start_proposer(proposer_->create_handover().value());
+    send_replies({0, 1, 2});
+    EXPECT_EQ(is_elected_, accepted_count == 3);
+    send_replies({0, 1, 2});
+    EXPECT_TRUE(is_elected_);
+    EXPECT_EQ(proposal_.commit_time(), accepted_count);
+  }
 }
 
 TEST_F(ProposerTest, CreatesNoHandoverWithoutRecentGrants) {
