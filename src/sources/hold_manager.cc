@@ -63,6 +63,7 @@ void erase_old_closes(Time oldest_time, pb::ControlState& state) {
 }  // namespace
 
 void HoldManager::start_epoch() {
+  epoch_start_time_ = clock_.get_bounded_time();
   const pb::ControlState& state = proposer_.get_state();
   for (int index = 0; index < state.hold_versions_size(); ++index) {
     sources_.restore_hold(
@@ -161,14 +162,16 @@ void HoldManager::hold_sources(const pb::HoldRequest& request, Time commit_time,
 
 bool HoldManager::refuse_closed_source(const pb::HoldRequest::Entry& entry,
                                        pb::HoldReply& reply) const {
+  bool is_aborted = may_precede_close(entry);
   bool is_closed = sources_.precedes_close(entry, proposer_.get_ballot());
   for (const pb::SourceClose& close : proposer_.get_state().source_closes()) {
     if (close.source() != entry.source()) continue;
+    // This may be a repeated request or a new one, so neither answer is safe.
+    is_aborted |= entry.watermark() <= close.unknown_watermark_limit();
     is_closed |=
         close.time() >= clock_.get_bounded_time() - kDelayedRequestLifetime &&
         std::ranges::count(close.watermarks(), entry.watermark()) > 0;
   }
-  const bool is_aborted = may_precede_close(entry);
   if (is_closed) {
     reply.add_closed_sources(entry.source());
   } else if (is_aborted) {
@@ -225,6 +228,8 @@ void HoldManager::apply_pending_closes() {
     pb::SourceClose& record = records.emplace_back();
     record.set_source(source);
     record.set_time(clock_.get_bounded_time());
+    record.set_unknown_watermark_limit(
+        std::min(epoch_start_time_, sources_.get_watermark_bound(source)));
     for (const Time watermark :
          sources_.list_current_watermarks(source, record.time())) {
       record.add_watermarks(watermark);

@@ -84,6 +84,7 @@ class HoldManager {
   SourceTable& sources_;
   CloseAnnouncements announcements_{context_.clock};
   std::vector<std::pair<std::string, std::function<void()>>> pending_closes_;
+  Time epoch_start_time_ = kMinTime;
   Time next_close_time_ = kMinTime;
   Time next_lag_check_time_ = kMinTime;
 };

@@ -129,6 +129,13 @@ class SourceTable {
     const auto holder = holders_.find(source);
     return holder == holders_.end() ? kMinTime : holder->second.watermark;
   }
+  // Like get_watermark, but kMaxTime for a holder that has yet to report.
+  Time get_watermark_bound(const std::string& source) const {
+    const auto holder = holders_.find(source);
+    return holder == holders_.end() || holder->second.has_reported
+               ? get_watermark(source)
+               : kMaxTime;
+  }
   // The holder with the lowest watermark.
   std::optional<Limit> get_limit() const;
   // Sorted by name.

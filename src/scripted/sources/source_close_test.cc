@@ -149,6 +149,27 @@ TEST_F(SourceCloseTest, ARepeatedWatermarkDoesNotSupersedeAClose) {
   EXPECT_EQ(read_source_state(), "");
 }
 
+TEST_F(SourceCloseTest, AWatermarkFromBeforeAFailoverDoesNotRestoreTheHold) {
+  for (const bool reports_again : {false, true}) {
+    ScriptedCluster& cluster = start_cluster();
+    const IngestBatch repeat{.source = "gateway",
+                             .watermark = send_heartbeat()};
+    cluster.run_for(50 * kMillisecond);
+    send_heartbeat();
+    cluster.run_for(50 * kMillisecond);
+    cluster.get_network().cut_links(0, {1, 2, 3, 4});
+    ASSERT_TRUE(read_commit_point(2).ok());
+    cluster.get_network().heal_links();
+    if (reports_again) send_heartbeat();
+    ASSERT_TRUE(close_source().ok());
+    ASSERT_LT(cluster.get_time() - *repeat.watermark, kCurrentSourceLag);
+    write_batch(2, repeat).IgnoreError();
+    EXPECT_EQ(read_source_state(), "");
+    send_heartbeat();
+    EXPECT_EQ(read_source_state(), "current");
+  }
+}
+
 TEST_F(SourceCloseTest, ALowerWatermarkHoldsOnceAnAbandonedCloseHasExpired) {
   ScriptedCluster& cluster = start_cluster();
   const Time watermark = send_heartbeat();
