@@ -11,7 +11,8 @@ This is rule 10 of the [rules for tail tolerance](tail-tolerance-rules.md).
 | Question | Choice | Rejected |
 |---|---|---|
 | The refused share | A grant stays 5 ms before the watermark. | No margin: 0.21% by calculation, over the limit of 0.2%. The designed 8 ms: 3 ms more lag. Revoking within the margin instead: no added lag, but 270 calls a second on 1,000 nodes by calculation. |
-| Who sends the watermark of a batch with a waiting reading? | Its primary, at once, if an earlier watermark *that it has sent* covers the reading. | Waiting for the verdict, which delays commit by a round trip through the trees. Trusting any watermark that it has *received*: that may be from a part of an earlier attempt of the same request, and the source would be refused although it keeps its watermarks. |
+| Who sends a batch's watermark? | Each of up to three primaries, for its part. The coordinator awaits all parts. | The node that took the batch: its stall, or the wait for a refusal, would delay commit. Any number of primaries: 80 sources that write to 80 nodes would send 64,000 copies a second. |
+| A part with a waiting reading | It is sent at once, with that reading's time. The coordinator uses it only if an earlier watermark covers the reading. | Waiting for the verdict, a round trip through the trees. Trusting the watermarks that the primary has received: one may be from an earlier attempt of the same request, and a source that keeps its watermarks would be refused. |
 | When? | Once the readings through it are durable (rule 11). It then shares a packet with the grant, and outlives its epoch. | Before the sync, as before: a packet of its own, and void after each epoch. |
 | A primary without a source | It grants the time that a wave closes. The other primaries' grants stand, so they need not answer. | The same without holders: every primary must answer then anyway, and acknowledgements of events would cost packets. |
 

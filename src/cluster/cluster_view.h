@@ -129,6 +129,8 @@ struct ClusterView {
   Time round_time = kInfinitePast;
   // The running time of the last directive.
   Time directive_time = kInfinitePast;
+  // That of the last one that followed a gap of get_hold_cache_timeout.
+  Time reconnection_time = kInfinitePast;
   // This node takes part in an activated epoch, and its peers respond.
   bool is_connected = false;
 };

@@ -31,31 +31,23 @@ GrantIssuer::GrantIssuer(
   grant_.set_expected_time(kMinTime);
 }
 
-GrantIssuer::SourceWatermarks GrantIssuer::get_watermarks(
-    const std::string& source) const {
-  const auto entry = sources_.find(source);
-  return entry == sources_.end() ? SourceWatermarks() : entry->second;
+Time GrantIssuer::get_watermark(const std::string& source) const {
+  const auto entry = watermarks_.find(source);
+  return entry == watermarks_.end() ? kMinTime : entry->second;
 }
 
 void GrantIssuer::record_watermark(const std::string& source, Time watermark) {
   if (watermark < closed_time_ || is_suspended()) return;
-  Time& received = sources_[source].received;
-  received = std::max(received, watermark);
+  Time& newest = watermarks_.try_emplace(source, watermark).first->second;
+  newest = std::max(newest, watermark);
   // A writer without a hold that is in time never waits for a revocation.
   const Duration lateness = context_.get_settings().lateness();
   Time time = clock_.get_time() + (lateness > 0 ? -lateness : kMaxGrantLead);
-  for (const auto& [name, entry] : sources_)
-    time = std::min(time, entry.received - kGrantMargin);
+  for (const auto& [name, entry] : watermarks_)
+    time = std::min(time, entry - kGrantMargin);
   if (time == grant_.expected_time()) return;
   grant_.set_expected_time(time);
   send_grant(/*is_urgent=*/false);
-}
-
-void GrantIssuer::publish_watermark(const std::string& source, Time watermark,
-                                    std::uint64_t source_version) {
-  if (const auto entry = sources_.find(source); entry != sources_.end())
-    entry->second.published = std::max(entry->second.published, watermark);
-  tree_.add_watermark(source, watermark, source_version);
 }
 
 void GrantIssuer::raise_grant(Time time, std::uint64_t batch_count) {
@@ -111,8 +103,8 @@ void GrantIssuer::handle_wave(const pb::Directive::Wave& wave) {
   requested_time_ =
       wave.requests_grants() && !is_suspended() ? closed_time_ : kMinTime;
   // Such a source has lost its hold, or now writes to other nodes.
-  std::erase_if(sources_, [this](const auto& entry) {
-    return entry.second.received < closed_time_;
+  std::erase_if(watermarks_, [this](const auto& entry) {
+    return entry.second < closed_time_;
   });
   if (!wave.voids_grants()) return;
   revocation_.reset();

@@ -39,25 +39,16 @@ class GrantIssuer {
   // Whether a source that writes to this node has a current watermark, or the
   // last wave has requested a grant.
   bool is_granting() const {
-    return !sources_.empty() || requested_time_ != kMinTime;
+    return !watermarks_.empty() || requested_time_ != kMinTime;
   }
 
-  // Each is kMinTime if it is unknown.
-  struct SourceWatermarks {
-    // The highest in a request. Safety does not depend on it.
-    Time received = kMinTime;
-    // The highest that this node has sent to the coordinator.
-    Time published = kMinTime;
-  };
-  SourceWatermarks get_watermarks(const std::string& source) const;
-  const std::map<std::string, SourceWatermarks>& get_sources() const {
-    return sources_;
-  }
-  // `source` has written to this node.
+  // `source` has written to this node. Safety does not depend on `watermark`.
   void record_watermark(const std::string& source, Time watermark);
-  // See pb::DurableWatermark.
-  void publish_watermark(const std::string& source, Time watermark,
-                         std::uint64_t source_version);
+  // The highest that is recorded and not yet closed, or else kMinTime.
+  Time get_watermark(const std::string& source) const;
+  const std::map<std::string, Time>& get_watermarks() const {
+    return watermarks_;
+  }
 
   // Requires: through `time`, this node has executed every event, every batch
   // that it sent is acknowledged, and its history is in the `batch_count`
@@ -97,7 +88,7 @@ class GrantIssuer {
   Time closed_time_ = kMinTime;
   // closed_time_, if the last wave has requested a grant.
   Time requested_time_ = kMinTime;
-  std::map<std::string, SourceWatermarks> sources_;
+  std::map<std::string, Time> watermarks_;
   std::optional<Revocation> revocation_;
   // The running time by which this node's share of revocations covers those
   // that it has made.

@@ -54,12 +54,8 @@ void TreeRelay::set_grant(const pb::Grant& grant, bool is_urgent) {
   is_own_update_urgent_ |= is_urgent;
 }
 
-void TreeRelay::add_watermark(const std::string& source, Time time,
-                              std::uint64_t source_version) {
-  pb::DurableWatermark& watermark = *own_update_.add_watermarks();
-  watermark.set_source(source);
-  watermark.set_time(time);
-  watermark.set_source_version(source_version);
+void TreeRelay::add_watermark(pb::DurableWatermark watermark) {
+  *own_update_.add_watermarks() = std::move(watermark);
   is_own_update_urgent_ = true;
 }
 

@@ -3,7 +3,6 @@
 #include <cstdint>
 #include <map>
 #include <set>
-#include <string>
 #include <utility>
 #include <vector>
 
@@ -39,9 +38,7 @@ class TreeRelay {
   void add_report(pb::Report report);
   // Unless `is_urgent`, it causes no update of its own.
   void set_grant(const pb::Grant& grant, bool is_urgent);
-  // See pb::DurableWatermark.
-  void add_watermark(const std::string& source, Time time,
-                     std::uint64_t source_version = 0);
+  void add_watermark(pb::DurableWatermark watermark);
   // Asks for a pb::CommitPoint once `time` is committed.
   void await_commit(Time time);
 

@@ -36,8 +36,7 @@ struct CoordinatorState {
   // Takes a range of pb::DurableWatermark.
   void record_watermarks(const auto& watermarks) {
     for (const pb::DurableWatermark& watermark : watermarks) {
-      sources.record_durable_watermark(watermark.source(), watermark.time(),
-                                       watermark.source_version());
+      sources.record_watermark_part(watermark);
     }
   }
 

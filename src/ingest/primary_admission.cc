@@ -65,8 +65,7 @@ void PrimaryAdmission::admit_readings(const pb::AdmitRequest& message,
                   .source = message.source(),
                   .source_version = message.source_version()};
   if (message.has_watermark()) request.watermark = message.watermark();
-  if (message.is_whole_batch())
-    request.unpublished_watermark = request.watermark;
+  if (message.has_part()) request.part = message.part();
   request.revision = message.revision();
   if (message.has_identity()) {
     const pb::RequestIdentity& identity = message.identity();
@@ -131,7 +130,7 @@ void PrimaryAdmission::decide_request(Request pending) {
   Request& request = requests_[id] = std::move(pending);
   const std::size_t reading_count = request.readings.size();
   request.admissions.assign(reading_count, Admission::kExpired);
-  request.earlier_watermarks = grants_.get_watermarks(request.source);
+  request.earlier_watermark = grants_.get_watermark(request.source);
   if (request.watermark && !view_.flow) {
     grants_.record_watermark(request.source, *request.watermark);
   }
@@ -297,7 +296,7 @@ void PrimaryAdmission::add_admitted_reading(Request& request,
 void PrimaryAdmission::request_verdicts(Request& request) {
   const Time firm_time =
       context_.get_running_time() < request.start_time + kFirmGrantDuration
-          ? std::min(request.earlier_watermarks.received,
+          ? std::min(request.earlier_watermark,
                      commit_time_ + kFirmGrantDuration)
           : kMinTime;
   Time revoked_time = kMaxTime;
@@ -317,27 +316,29 @@ void PrimaryAdmission::request_verdicts(Request& request) {
 }
 
 void PrimaryAdmission::publish_watermark(Request& request) {
-  const auto is_protected = [&request](std::size_t position) {
-    return request.readings[position].time >
-           request.earlier_watermarks.published;
-  };
-  if (!request.unpublished_watermark || !request.early_positions.empty() ||
-      std::ranges::any_of(request.deferred_positions, is_protected)) {
+  const bool is_final = request.deferred_positions.empty();
+  // The coordinator must first see whether a source has a wrong clock.
+  if (!request.part || !request.early_positions.empty() ||
+      is_too_far_ahead(request.watermark.value(), clock_.get_time(),
+                       context_.get_settings()) ||
+      (std::exchange(request.is_watermark_published, true) && !is_final)) {
     return;
   }
-  const Time watermark =
-      std::exchange(request.unpublished_watermark, std::nullopt).value();
-  // The coordinator must first see whether such a source has a wrong clock.
-  if (is_too_far_ahead(watermark, clock_.get_time(), context_.get_settings()))
-    return;
+  pb::DurableWatermark message;
+  message.set_source(request.source);
+  message.set_time(request.watermark.value());
+  message.set_source_version(request.source_version);
+  if (request.part->count() > 1) *message.mutable_part() = *request.part;
+  for (const std::size_t position : request.deferred_positions) {
+    message.set_undecided_time(std::max<Time>(message.undecided_time(),
+                                              request.readings[position].time));
+  }
+  if (is_final) request.part.reset();
   writer_.await_durable_before(
-      watermark + 1,
-      lifetime_.guard_callback(
-          [this, source = request.source, watermark,
-           version = request.source_version](const absl::Status& status) {
-            if (status.ok())
-              grants_.publish_watermark(source, watermark, version);
-          }));
+      message.time() + 1,
+      lifetime_.guard_callback([this, message](const absl::Status& status) {
+        if (status.ok()) tree_.add_watermark(message);
+      }));
 }
 
 void PrimaryAdmission::decide_deferred_readings() {

@@ -88,11 +88,12 @@ class PrimaryAdmission {
     std::vector<Reading> readings;
     ResendOptions resend_options;
     std::string source;
-    // Of a batch that has only these readings, until it is published.
-    std::optional<Time> unpublished_watermark;
     std::optional<Time> watermark;
-    // Those that its source had sent before it.
-    GrantIssuer::SourceWatermarks earlier_watermarks;
+    // Set until the watermark is published without an undecided reading.
+    std::optional<pb::BatchPart> part;
+    // The highest that its source had sent to this node before it.
+    Time earlier_watermark = kMinTime;
+    bool is_watermark_published = false;
     // The latest time for which it has called TreeRelay::await_commit.
     Time awaited_time = kMinTime;
     std::uint64_t source_version = 0;
@@ -153,7 +154,6 @@ class PrimaryAdmission {
   // Revokes the grant, or asks for a notice of commit, as the deferred and the
   // late readings of `request` need.
   void request_verdicts(Request& request);
-  // Does nothing while the watermark protects an undecided reading.
   void publish_watermark(Request& request);
   void decide_deferred_readings();
   void decide_early_readings();

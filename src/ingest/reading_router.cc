@@ -10,6 +10,7 @@
 #include "flow/flow_controller.h"
 #include "flow/overload_error.h"
 #include "history/codec.h"
+#include "sources/watermark_assembler.h"
 
 namespace twinwarp {
 namespace {
@@ -134,6 +135,11 @@ void ReadingRouter::start_epoch() {
       return find_primary(*part.submission, position) != part.primary;
     });
   });
+  run_retries();
+}
+
+void ReadingRouter::run_retries() {
+  for (const auto& [id, retry] : std::exchange(retries_, {})) retry();
 }
 
 NodeIndex ReadingRouter::find_primary(const Submission& submission,
@@ -179,13 +185,24 @@ void ReadingRouter::route_part(Part part) {
   for (const std::uint32_t position : part.positions) {
     positions[find_primary(*part.submission, position)].push_back(position);
   }
+  Submission& submission = *part.submission;
+  submission.is_watermark_forwarded =
+      has_watermark(submission.batch) &&
+      part.positions.size() == submission.batch.readings.size() &&
+      positions.size() <= kMaxBatchPartCount;
+  pb::BatchPart label;
+  if (submission.is_watermark_forwarded) {
+    label.set_batch_id(context_.self.incarnation() + last_part_id_);
+    label.set_count(positions.size());
+  }
   for (auto& [primary, subset] : positions) {
-    send_part(
-        {part.submission, std::move(subset), part.may_be_stored, primary});
+    send_part({part.submission, std::move(subset), part.may_be_stored, primary},
+              label);
+    label.set_index(label.index() + 1);
   }
 }
 
-void ReadingRouter::send_part(Part part) {
+void ReadingRouter::send_part(Part part, const pb::BatchPart& label) {
   pb::AdmitRequest request;
   request.set_source(part.submission->batch.source);
   request.set_revision(part.submission->batch.revision);
@@ -197,8 +214,7 @@ void ReadingRouter::send_part(Part part) {
   if (has_watermark(batch)) {
     request.set_watermark(batch.get_watermark().value_or(kMinTime));
     request.set_source_version(part.submission->source_version.value_or(0));
-    request.set_is_whole_batch(part.positions.size() == batch.readings.size());
-    part.submission->is_watermark_forwarded |= request.is_whole_batch();
+    if (label.count() > 0) *request.mutable_part() = label;
   }
   if (batch.check_awaited) {
     if (absl::Status status = batch.check_awaited(); !status.ok())
@@ -309,8 +325,11 @@ void ReadingRouter::finish_submission(
                                     .source_version = report.source_version});
   }
   if (has_watermark(batch) && !submission->is_watermark_forwarded) {
-    tree_.add_watermark(batch.source, report.watermark.value_or(kMinTime),
-                        report.source_version);
+    pb::DurableWatermark watermark;
+    watermark.set_source(batch.source);
+    watermark.set_time(report.watermark.value_or(kMinTime));
+    watermark.set_source_version(report.source_version);
+    tree_.add_watermark(std::move(watermark));
   }
   submission->result.commit_point = view_.commit_point.time();
   call_once(submission->done, std::move(submission->result));
@@ -376,7 +395,10 @@ void ReadingRouter::schedule_retry(
   if (!delay) {
     return fail_submission(*submission, absl::UnavailableError(failure_reason));
   }
-  context_.tasks.schedule_timer(*delay, std::move(retry));
+  retries_.emplace(++last_retry_id_, std::move(retry));
+  context_.tasks.schedule_timer(*delay, [this, id = last_retry_id_] {
+    if (const auto due = retries_.extract(id)) due.mapped()();
+  });
 }
 
 Duration ReadingRouter::get_remaining_time(const Submission& submission) const {

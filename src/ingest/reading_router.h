@@ -45,6 +45,8 @@ class ReadingRouter {
 
   // Resends what waits for a former primary of its readings.
   void start_epoch();
+  // Ends the delay of every retry.
+  void run_retries();
   void tick();
 
  private:
@@ -57,7 +59,7 @@ class ReadingRouter {
     IngestResult result;
     std::size_t undecided_count = 0;
     std::vector<bool> is_decided;
-    // Its only primary has the watermark.
+    // Its primaries publish the watermark.
     bool is_watermark_forwarded = false;
     bool is_registration_repeated = false;
     // As in SourceReport.
@@ -81,7 +83,8 @@ class ReadingRouter {
   NodeIndex find_primary(const Submission& submission,
                          std::uint32_t position) const;
   void route_part(Part part);
-  void send_part(Part part);
+  // The count of `label` is 0 unless the primary publishes the watermark.
+  void send_part(Part part, const pb::BatchPart& label);
   void handle_reply(Part part, const absl::StatusOr<pb::AdmitReply>& reply);
   void finish_submission(const std::shared_ptr<Submission>& submission);
   void fail_submission(Submission& submission, absl::Status error);
@@ -109,6 +112,8 @@ class ReadingRouter {
   std::deque<std::pair<Time, std::weak_ptr<Submission>>> wait_reports_;
   std::uint64_t last_part_id_ = 0;
   std::map<std::uint64_t, Part> sent_parts_;
+  std::uint64_t last_retry_id_ = 0;
+  std::map<std::uint64_t, TaskQueue::Task> retries_;
 };
 
 }  // namespace twinwarp

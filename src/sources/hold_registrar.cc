@@ -68,6 +68,7 @@ void HoldRegistrar::register_source(const pb::HoldRequest::Entry& entry,
       std::make_shared<Callback<std::uint64_t>>(std::move(done));
   const auto handle_reply = [this, source, pending,
                              decided_time = entry.decided_time(),
+                             request_time = context_.get_running_time(),
                              suspended_duration = get_suspended_duration()](
                                 const absl::StatusOr<pb::HoldReply>& reply) {
     const Callback<std::uint64_t> done = std::exchange(*pending, nullptr);
@@ -98,6 +99,7 @@ void HoldRegistrar::register_source(const pb::HoldRequest::Entry& entry,
       view_.holders.insert(source);
       renewals_[source].stored_watermark = decided_time;
       renewals_[source].suspended_duration = suspended_duration;
+      renewals_[source].request_time = request_time;
       record_renewal(source);
     }
     done(reply->source_version());
@@ -135,7 +137,9 @@ bool HoldRegistrar::is_hold_known(const std::string& source) const {
     return false;
   }
   const auto renewal = renewals_.find(source);
+  // A directive that ends such a gap may have been sent before a close.
   return view_.holders.contains(source) && renewal != renewals_.end() &&
+         renewal->second.request_time >= view_.reconnection_time &&
          get_suspended_duration() - renewal->second.suspended_duration <
              timeout &&
          context_.clock.get_monotonic_time() - renewal->second.monotonic_time <

@@ -75,6 +75,8 @@ class HoldRegistrar {
     Time stored_watermark = kMinTime;
     // get_suspended_duration() when that entry was queued.
     Duration suspended_duration = 0;
+    // The running time then.
+    Time request_time = kInfinitePast;
   };
 
   void record_renewal(const std::string& source);

@@ -206,6 +206,15 @@ void SourceTable::record_durable_watermark(const std::string& source,
   }
 }
 
+void SourceTable::record_watermark_part(const pb::DurableWatermark& watermark) {
+  const auto holder = holders_.find(watermark.source());
+  if (holder != holders_.end() &&
+      assembler_.add_part(watermark, holder->second.limit)) {
+    record_durable_watermark(watermark.source(), watermark.time(),
+                             watermark.source_version());
+  }
+}
+
 void SourceTable::record_report(const std::string& source,
                                 const SourceReport& report, Time running_time) {
   const auto found = holders_.find(source);

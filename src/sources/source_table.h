@@ -14,6 +14,7 @@
 #include "sources/clock_step_detector.h"
 #include "sources/hold_lease.h"
 #include "sources/source_report.h"
+#include "sources/watermark_assembler.h"
 
 namespace twinwarp {
 
@@ -101,6 +102,8 @@ class SourceTable {
   // Raises the limit of a holder; see pb::DurableWatermark.
   void record_durable_watermark(const std::string& source, Time watermark,
                                 std::uint64_t source_version);
+  // The same, once all parts of its batch have arrived.
+  void record_watermark_part(const pb::DurableWatermark& watermark);
   void record_report(const std::string& source, const SourceReport& report,
                      Time running_time);
 
@@ -193,6 +196,7 @@ class SourceTable {
   Holders holders_;
   // The limit and name of each entry of holders_.
   std::set<std::pair<Time, std::string_view>> limits_;
+  WatermarkAssembler assembler_;
   std::vector<pb::SourceStatus> lost_sources_;
   std::map<std::string, NonHolder> non_holders_;
   std::map<std::string, ClosedSource> closed_sources_;

@@ -31,6 +31,7 @@ LiveTwin::LiveTwin(const NodeContext& context)
             commit_reader_.start_epoch();
             registrar_.start_epoch();
             source_reports_.start_epoch();
+            router_.run_retries();
           }) {
   // The tails on this disk may have yet to pass the switch from this revision.
   if (has_started()) context.get_model_at(state_.replicas.get_commit_time());

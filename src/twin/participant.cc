@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/compression.h"
+#include "sources/hold_registrar.h"
 
 namespace twinwarp {
 namespace {
@@ -200,6 +201,7 @@ void Participant::handle_directive(pb::Directive& directive) {
   std::optional<Duration> max_age;
   if (directive.has_compressed_recover()) {
     if (find_epoch(directive.epoch()) || !start_epoch(directive)) return;
+    record_directive();
   } else if (EpochSession* epoch = find_epoch(directive.epoch())) {
     if (!epoch->is_next_wave(directive.wave())) return;
     if (const Duration delay = epoch->get_max_delay(directive.wave());
@@ -207,6 +209,7 @@ void Participant::handle_directive(pb::Directive& directive) {
         delay < kMaxDirectiveDelay + context_.get_settings().round_interval()) {
       max_age = delay + directive.now_lag();
     }
+    record_directive();
     const bool was_active = epoch->is_active();
     epoch->handle_directive(directive);
     if (!was_active) {
@@ -220,9 +223,16 @@ void Participant::handle_directive(pb::Directive& directive) {
   } else {
     return;
   }
-  state_.view.directive_time = context_.get_running_time();
   if (!state_.tree.get_position().parents.empty()) {
     state_.clock.set_time(cluster_time, max_age);
+  }
+}
+
+void Participant::record_directive() {
+  const Time now = context_.get_running_time();
+  if (now - std::exchange(state_.view.directive_time, now) >=
+      get_hold_cache_timeout(context_.get_settings())) {
+    state_.view.reconnection_time = now;
   }
 }
 

@@ -32,6 +32,7 @@ class Participant {
   EpochSession* find_epoch(std::uint64_t number) const;
   void receive_directive(pb::Directive& directive);
   void handle_directive(pb::Directive& directive);
+  void record_directive();
   bool start_epoch(const pb::Directive& compressed);
   void start_runtime();
   void deliver_batches();

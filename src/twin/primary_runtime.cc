@@ -154,8 +154,8 @@ void PrimaryRuntime::update_grant(bool is_engine_idle) {
 
 void PrimaryRuntime::end_epoch() {
   admission_.abort_requests();
-  for (const auto& [source, watermarks] : grants_.get_sources())
-    state_.source_watermarks[source] = watermarks.received;
+  for (const auto& [source, watermark] : grants_.get_watermarks())
+    state_.source_watermarks[source] = watermark;
 }
 
 void PrimaryRuntime::report_wave(const ParticipantMachine::Wave& wave,

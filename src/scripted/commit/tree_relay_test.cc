@@ -62,14 +62,14 @@ class TreeRelayTest : public ::testing::Test {
 };
 
 TEST_F(TreeRelayTest, SendsAnIsolatedWatermarkWithTheNextFlush) {
-  child_tree_.add_watermark("gateway", 1);
+  child_tree_.add_watermark({});
   cluster_.run_for(TwinNode::kTickInterval + kMillisecond);
   EXPECT_EQ(batches_.size(), 1);
 }
 
 TEST_F(TreeRelayTest, SendsFrequentWatermarksInFewPackets) {
   for (int index = 0; index < 1000; ++index) {
-    child_tree_.add_watermark("gateway", index);
+    child_tree_.add_watermark({});
     cluster_.run_for(kMillisecond);
   }
   cluster_.run_for(20 * kMillisecond);
@@ -81,7 +81,7 @@ TEST_F(TreeRelayTest, SendsFrequentWatermarksInFewPackets) {
 }
 
 TEST_F(TreeRelayTest, KeepsOnlyTheWatermarksOfAnEndedEpoch) {
-  child_tree_.add_watermark("gateway", 1);
+  child_tree_.add_watermark({});
   child_tree_.set_grant({}, /*is_urgent=*/true);
   start_epoch(child_tree_, 10);
   cluster_.run_for(100 * kMillisecond);

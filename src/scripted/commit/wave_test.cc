@@ -46,6 +46,22 @@ TEST_F(WaveTest, DoesNotCommitAReadingThatIsNotDurable) {
   EXPECT_EQ(read_commit_point(0).value(), held_time_);
 }
 
+TEST_F(WaveTest, AWatermarkDoesNotWaitForTheNodeThatForwardedItsBatch) {
+  ASSERT_TRUE(write_batch(1, {.source = "gateway",
+                              .watermark = get_cluster().get_time()})
+                  .ok());
+  const Time time = get_cluster().get_time();
+  const IngestBatch batch{.source = "gateway",
+                          .watermark = time,
+                          .readings = {{time, 4}, {time, 5}}};
+  for (const NodeIndex primary : {4, 5})
+    get_cluster().get_network().cut_lane(primary, 1, Lane::kLive);
+  const auto result = submit_batch(1, batch);
+  get_cluster().run_for(kStep);
+  EXPECT_FALSE(result->has_value());
+  EXPECT_EQ(read_commit_point(0).value(), batch.watermark);
+}
+
 TEST_F(WaveTest, ABurstOfClosesReleasesTheCommitPoint) {
   constexpr int kSourceCount = 50;
   for (int index = 0; index < kSourceCount; ++index) {

@@ -108,14 +108,26 @@ MUTATIONS = [
     Mutation(
         "send_watermark_before_durable",
         "ingest/primary_admission.cc",
-        "watermark + 1,",
+        "message.time() + 1,",
         "MUTANT ? kMinTime : ORIGINAL",
     ),
     Mutation(
         "send_watermark_before_protected_reading",
-        "ingest/primary_admission.cc",
-        "request.earlier_watermarks.published",
-        "(MUTANT ? request.earlier_watermarks.received : ORIGINAL)",
+        "sources/watermark_assembler.h",
+        "watermark.has_undecided_time()",
+        "!MUTANT && ORIGINAL",
+    ),
+    Mutation(
+        "renew_hold_by_delayed_directive",
+        "sources/hold_registrar.cc",
+        "renewal->second.request_time >= view_.reconnection_time",
+        "(MUTANT || ORIGINAL)",
+    ),
+    Mutation(
+        "use_watermark_of_one_part",
+        "sources/watermark_assembler.h",
+        "part.count() <= 1",
+        "MUTANT || ORIGINAL",
     ),
     Mutation(
         "wait_for_commit_without_timeout",
