@@ -95,6 +95,16 @@ class ChangeDecoder {
  public:
   explicit ChangeDecoder(const pb::Changes& columns) : columns_(columns) {}
 
+  // Saves an allocation for each object that has no delta. Must be the first
+  // call, and excludes take_last_changes.
+  void keep_only_delta_bases() {
+    keeps_all_ = false;
+    for (int index = 0; index < columns_.copy_counts_size(); ++index) {
+      if (columns_.copy_counts(index) > 0)
+        last_changes_[columns_.objects(index)];
+    }
+  }
+
   // Skips the changes after `end_time`, on which no earlier one depends.
   // Returns null after the last.
   const StateChange* decode_change(Time end_time) {
@@ -105,7 +115,7 @@ class ChangeDecoder {
         copy_index_ += 3 * static_cast<int>(columns_.copy_counts(index));
       time_ += columns_.time_deltas(index);
       if (time_ > end_time) continue;
-      StateChange& change = last_changes_[columns_.objects(index)];
+      StateChange& change = find_slot(columns_.objects(index));
       change.time = time_;
       change.state.object = columns_.objects(index);
       apply_delta(first_copy, columns_.states(index), change.state.bytes);
@@ -126,6 +136,12 @@ class ChangeDecoder {
   }
 
  private:
+  StateChange& find_slot(ObjectIndex object) {
+    if (keeps_all_) return last_changes_[object];
+    const auto entry = last_changes_.find(object);
+    return entry == last_changes_.end() ? unkept_change_ : entry->second;
+  }
+
   void apply_delta(int first_copy, std::string_view literals,
                    std::string& state) {
     TWINWARP_CHECK(copy_index_ <= columns_.copies_size());
@@ -145,6 +161,8 @@ class ChangeDecoder {
   int copy_index_ = 0;
   Time time_ = 0;
   absl::flat_hash_map<ObjectIndex, StateChange> last_changes_;
+  bool keeps_all_ = true;
+  StateChange unkept_change_;
   std::string buffer_;
 };
 
@@ -169,6 +187,7 @@ void ChangeEncoder::append_state(Time time, ObjectIndex object,
 void decode_changes(const pb::Changes& columns,
                     absl::FunctionRef<void(const StateChange&)> visit_change) {
   ChangeDecoder decoder(columns);
+  decoder.keep_only_delta_bases();
   while (const StateChange* change = decoder.decode_change(kMaxTime))
     visit_change(*change);
 }

@@ -48,7 +48,9 @@ std::vector<Reading> unpack_readings(const pb::Readings& columns) {
         (header & kSequenceFlag) != 0 ? columns.sequences(sequence_index++) : 0;
     switch (static_cast<Value::Type>(header & kTypeMask)) {
       case Value::Type::kNumber:
-        reading.value = Value::from_number(columns.numbers(number_index++));
+        // An assignment would wait for the partial stores to a temporary.
+        new (&reading.value)
+            Value(Value::from_number(columns.numbers(number_index++)));
         break;
       case Value::Type::kBoolean:
         reading.value =

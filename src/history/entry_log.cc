@@ -127,7 +127,7 @@ void EntryChunk<Entry>::encode_entries(Time end_time, ChangeEncoder& encoder,
 }
 
 template <typename Entry>
-void EntryChunk<Entry>::add_entry(Entry entry) {
+void EntryChunk<Entry>::count_entry(const Entry& entry) {
   content_bytes_ += sizeof(entry);
   if constexpr (kIsChange<Entry>) {
     content_bytes_ += entry.state.bytes.size();
@@ -136,21 +136,30 @@ void EntryChunk<Entry>::add_entry(Entry entry) {
   } else {
     summarize_event(entry, summary_);
   }
+}
+
+template <typename Entry>
+void EntryChunk<Entry>::add_entry(Entry entry) {
+  count_entry(entry);
   entries_.push_back(std::move(entry));
 }
 
 template <typename Entry>
 void EntryChunk<Entry>::erase_entries(
     absl::FunctionRef<bool(const Entry&)> matches) {
-  std::vector<Entry> entries;
-  if (std::ranges::none_of(read_entries(entries), matches)) return;
   const bool was_packed = is_packed();
-  if (!was_packed) entries = std::move(entries_);
-  std::erase_if(entries, matches);
+  std::vector<Entry> entries;
+  if (was_packed) {
+    read_entries(entries);
+    if (std::erase_if(entries, matches) == 0) return;
+  } else {
+    if (std::erase_if(entries_, matches) == 0) return;
+    entries = std::move(entries_);
+  }
   // An assignment would keep the buffer of the frame.
   std::exchange(*this, {});
-  entries_.reserve(entries.empty() ? 0 : entries.capacity());
-  for (Entry& entry : entries) add_entry(std::move(entry));
+  for (const Entry& entry : entries) count_entry(entry);
+  if (!entries.empty()) entries_ = std::move(entries);
   if (was_packed) pack_in_place(nullptr);
 }
 

@@ -90,6 +90,7 @@ class EntryChunk {
 
  private:
   pb::Segment parse_frame() const;
+  void count_entry(const Entry& entry);
 
   ChunkSummary summary_;
   std::size_t content_bytes_ = 0;

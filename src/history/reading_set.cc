@@ -121,7 +121,10 @@ void ReadingSet::search_backward(
 
 std::pair<ReadingSet::const_iterator, bool> ReadingSet::insert(
     const Reading& reading) {
-  const const_iterator next = lower_bound(reading);
+  const const_iterator next =
+      empty() || ReadingOrder()(chunks_.back().back(), reading)
+          ? end()
+          : lower_bound(reading);
   if (next != end() && !ReadingOrder()(reading, *next)) return {next, false};
   size_ = size() + 1;
   if (next == end()) {

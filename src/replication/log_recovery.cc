@@ -58,7 +58,7 @@ void LogRecovery::start_recovery() {
     for (const NodeIndex node : list_fenced_nodes(lp))
       fences_[node].lps.push_back(lp);
   }
-  for (const auto& [node, fence] : fences_) send_fence(node, 0);
+  for (const auto& [node, fence] : fences_) send_fence(node);
 }
 
 bool LogRecovery::is_trusted(NodeIndex node, std::uint64_t incarnation) const {
@@ -93,7 +93,7 @@ std::set<NodeIndex> LogRecovery::list_fenced_nodes(LpIndex lp) const {
 }
 
 // A participant is asked until it answers, or the epoch ends.
-void LogRecovery::send_fence(NodeIndex node, std::uint64_t attempt) {
+void LogRecovery::send_fence(NodeIndex node) {
   pb::FenceRequest request;
   *request.mutable_target() = target_;
   request.mutable_lps()->Add(fences_.at(node).lps.begin(),
@@ -101,10 +101,9 @@ void LogRecovery::send_fence(NodeIndex node, std::uint64_t attempt) {
   const bool is_evicted = !is_participant(plan_.next(), node);
   send_hedged_call<pb::FenceReply>(
       node_.messenger,
-      node == node_.get_index() || (attempt == 0 && !is_evicted)
-          ? std::vector<PeerRoute>{node}
-          : node_.list_recovery_routes(
-                node, target_.epoch() / node_.voters.size() + attempt),
+      is_evicted ? node_.list_recovery_routes(
+                       node, target_.epoch() / node_.voters.size())
+                 : std::vector<PeerRoute>{node},
       request, 2 * node_.get_call_timeout(),
       lifetime_.guard_callback(
           [=, this](absl::StatusOr<RoutedReply<pb::FenceReply>> result) {
@@ -112,10 +111,9 @@ void LogRecovery::send_fence(NodeIndex node, std::uint64_t attempt) {
             if (result.ok()) fences_.at(node).result = *std::move(result);
             if (fences_.at(node).result || is_evicted)
               return finish_fence(node);
-            node_.tasks.schedule_timer(node_.get_heartbeat_interval(),
-                                       lifetime_.guard_callback([=, this] {
-                                         send_fence(node, attempt + 1);
-                                       }));
+            node_.tasks.schedule_timer(
+                RetryPolicy().initial_delay,
+                lifetime_.guard_callback([=, this] { send_fence(node); }));
           }));
 }
 

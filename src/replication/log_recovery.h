@@ -62,7 +62,7 @@ class LogRecovery {
   bool is_trusted(NodeIndex node, std::uint64_t incarnation) const;
   std::size_t get_fence_quorum_size(LpIndex lp) const;
   std::set<NodeIndex> list_fenced_nodes(LpIndex lp) const;
-  void send_fence(NodeIndex node, std::uint64_t attempt);
+  void send_fence(NodeIndex node);
   void finish_fence(NodeIndex node);
   bool has_trusted_quorum(LpIndex lp) const;
   // Returns null without a reply of `node` about `lp`.

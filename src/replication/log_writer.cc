@@ -50,13 +50,6 @@ void LogWriter::tick() {
   for (auto& [members, group] : groups_) group.log->tick();
 }
 
-std::vector<NodeIndex> LogWriter::list_stalled_members(Duration timeout) const {
-  std::vector<NodeIndex> nodes;
-  for (const auto& [members, group] : groups_)
-    group.log->list_stalled_members(timeout, nodes);
-  return nodes;
-}
-
 void LogWriter::write_readings(const ReadingSet& readings) {
   for (const Reading& reading : readings) {
     const LpIndex lp = context_.model.get_sensor_lp(reading.sensor);
@@ -120,7 +113,7 @@ void LogWriter::await_durable_before(Time time, StatusCallback done) {
 void LogWriter::send_append(Group& group, Time first_time) {
   pb::Append append = std::exchange(group.append, {});
   if (!status_.ok()) return;
-  const std::size_t byte_count = group.log->append_record(std::move(append));
+  const std::size_t byte_count = group.log->append_record(append);
   writes_.push_back({&*group.log, group.log->get_last_index(), first_time,
                      batch_count_, byte_count});
   undurable_bytes_ += byte_count;

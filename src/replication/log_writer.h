@@ -21,9 +21,6 @@ class LogWriter : public TentativeSink {
             const pb::RecoveryTarget& target, ReplicaStore& replicas);
 
   void tick();
-  // The members that have lacked a record for `timeout` without progress. A
-  // member that copies tails is among them. May have duplicates.
-  std::vector<NodeIndex> list_stalled_members(Duration timeout) const;
 
   // An error once a member is known to be in a later epoch. No write completes
   // from then on.

@@ -17,18 +17,15 @@ QuorumLog::QuorumLog(const NodeContext& context, ReplicaStore& replicas,
                      Options options)
     : context_(context), replicas_(replicas), options_(std::move(options)) {
   for (const Member& member : options_.members)
-    followers_.push_back({.member = member, .progress_time = append_time_});
+    followers_.push_back({.member = member});
   for (Follower& follower : std::span(followers_).subspan(1))
     sync_member(follower);
   replicas_.await_durable(lifetime_.guard_callback(
       [this] { record_durable_index(followers_.front(), 0); }));
 }
 
-std::size_t QuorumLog::append_record(pb::Append append) {
+std::size_t QuorumLog::append_record(pb::Append& append) {
   append_time_ = context_.get_running_time();
-  for (Follower& follower : followers_) {
-    if (!is_lagging(follower)) follower.progress_time = append_time_;
-  }
   logged_commit_time_ = replicas_.get_commit_time();
   append.set_epoch(options_.start.target().epoch());
   append.set_record_index(++last_index_);
@@ -39,11 +36,11 @@ std::size_t QuorumLog::append_record(pb::Append append) {
       records_.emplace_back(serialize_message(append)).size();
   retained_bytes_ += size;
   for (Follower& follower : followers_) {
-    if (follower.route) send_record(follower, last_index_);
+    if (follower.is_streaming) send_record(follower, last_index_);
   }
   replicas_.await_durable(lifetime_.guard_callback(
       [this, index = last_index_,
-       interval = replicas_.append_history(std::move(append))] {
+       interval = replicas_.append_history(append, records_.back())] {
         followers_.front().stored_interval = interval;
         record_durable_index(followers_.front(), index);
       }));
@@ -74,59 +71,35 @@ void QuorumLog::tick() {
   const Time now = context_.get_running_time();
   if (replicas_.get_commit_time() > logged_commit_time_ &&
       now - append_time_ >= kMaxCommitRecordDelay) {
-    append_record({});
-  }
-  // Only the link may be silent.
-  for (Follower& follower : followers_) {
-    if (follower.route && is_lagging(follower) &&
-        now - std::max(follower.progress_time, follower.sync_time) >=
-            context_.get_call_timeout()) {
-      sync_member(follower);
-    }
-  }
-}
-
-void QuorumLog::list_stalled_members(Duration timeout,
-                                     std::vector<NodeIndex>& nodes) const {
-  for (const Follower& follower : followers_) {
-    if (is_lagging(follower) &&
-        context_.get_running_time() - follower.progress_time >= timeout) {
-      nodes.push_back(follower.member.node);
-    }
+    pb::Append append;
+    append_record(append);
   }
 }
 
 void QuorumLog::sync_member(Follower& follower) {
-  follower.route.reset();
+  follower.is_streaming = false;
   pb::SyncRequest request = options_.start;
   request.mutable_target()->set_incarnation(follower.member.incarnation);
   request.set_is_witness(follower.member.is_witness);
   request.set_released_index(get_released_index());
-  const NodeIndex node = follower.member.node;
-  const std::uint64_t sync_count = ++follower.sync_count;
-  send_hedged_call<pb::SyncReply>(
-      context_.messenger,
-      sync_count == 1 ? std::vector<PeerRoute>{node}
-                      : context_.list_routes(node, sync_count),
-      request, context_.get_call_timeout(),
+  context_.messenger.call_peer<pb::SyncReply>(
+      follower.member.node, Lane::kLive, request,
+      context_.extend_timeout(kRecoveryCallTimeout),
       lifetime_.guard_callback(
-          [this, &follower, sync_count](
-              const absl::StatusOr<RoutedReply<pb::SyncReply>>& result) {
-            if (!result.ok())
-              return handle_failure(follower, sync_count, result.status());
-            resume_member(follower, result->route,
-                          result->reply.record_index());
+          [this, &follower, sync_count = ++follower.sync_count](
+              const absl::StatusOr<pb::SyncReply>& reply) {
+            if (!reply.ok())
+              return handle_failure(follower, sync_count, reply.status());
+            resume_member(follower, reply->record_index());
           }));
 }
 
-void QuorumLog::resume_member(Follower& follower, PeerRoute route,
-                              std::uint64_t index) {
+void QuorumLog::resume_member(Follower& follower, std::uint64_t index) {
   TWINWARP_CHECK(index <= last_index_);
   if (index < get_released_index()) {
     sync_member(follower);
   } else {
-    follower.route = route;
-    follower.sync_time = context_.get_running_time();
+    follower.is_streaming = true;
     for (std::uint64_t next = index + 1; next <= last_index_; ++next)
       send_record(follower, next);
   }
@@ -135,7 +108,8 @@ void QuorumLog::resume_member(Follower& follower, PeerRoute route,
 
 void QuorumLog::send_record(Follower& follower, std::uint64_t index) {
   context_.messenger.call_with_body<pb::AppendReply, pb::Append>(
-      *follower.route, Lane::kLive, records_[index - get_released_index() - 1],
+      follower.member.node, Lane::kLive,
+      records_[index - get_released_index() - 1],
       context_.extend_timeout(kAppendTimeout),
       lifetime_.guard_callback(
           [this, &follower, index, sync_count = follower.sync_count](
@@ -152,7 +126,7 @@ void QuorumLog::handle_failure(Follower& follower, std::uint64_t sync_count,
                                const absl::Status& error) {
   if (absl::IsFailedPrecondition(error)) return options_.on_progress(error);
   if (sync_count != follower.sync_count) return;
-  follower.route.reset();
+  follower.is_streaming = false;
   ++follower.sync_count;
   context_.tasks.schedule_timer(
       *follower.retries.take_next_delay(0),
@@ -162,7 +136,6 @@ void QuorumLog::handle_failure(Follower& follower, std::uint64_t sync_count,
 void QuorumLog::record_durable_index(Follower& follower, std::uint64_t index) {
   if (index < follower.durable_count) return;
   follower.durable_count = index + 1;
-  follower.progress_time = context_.get_running_time();
   release_records();
   options_.on_progress(absl::OkStatus());
 }
@@ -182,7 +155,8 @@ void QuorumLog::release_records() {
     records_.pop_front();
     // This bounds the bytes in flight to a slow member.
     for (Follower& follower : followers_) {
-      if (follower.route && lacks_record(follower)) sync_member(follower);
+      if (follower.is_streaming && lacks_record(follower))
+        sync_member(follower);
     }
   }
 }

@@ -4,7 +4,6 @@
 #include <cstdint>
 #include <deque>
 #include <functional>
-#include <optional>
 #include <string>
 #include <vector>
 
@@ -39,42 +38,34 @@ class QuorumLog {
   QuorumLog(const NodeContext& context, ReplicaStore& replicas,
             Options options);
 
-  // Also applies it to this node's replicas. Returns its size in bytes.
-  std::size_t append_record(pb::Append append);
+  // Completes `append`, and also applies it to this node's replicas. Returns
+  // its size in bytes.
+  std::size_t append_record(pb::Append& append);
   // The start record has the index 0.
   std::uint64_t get_last_index() const { return last_index_; }
   bool is_durable(std::uint64_t index) const;
 
   void tick();
-  // Adds the members that have lacked a record for `timeout` without progress.
-  void list_stalled_members(Duration timeout,
-                            std::vector<NodeIndex>& nodes) const;
 
  private:
   struct Follower {
     Member member;
     // The number of its durable records, which includes the start record.
     std::uint64_t durable_count = 0;
-    // Absent while a SyncRequest is outstanding.
-    std::optional<PeerRoute> route;
+    // False from a failure until the reply to the next SyncRequest.
+    bool is_streaming = false;
     // Of the SyncRequests. Errors of earlier calls are ignored.
     std::uint64_t sync_count = 0;
     RetrySchedule retries{{.max_delay = 200 * kMillisecond}};
-    // The running time of its last acknowledgement, or of the next record.
-    Time progress_time = 0;
-    Time sync_time = 0;
     pb::StoredInterval stored_interval;
   };
 
-  bool is_lagging(const Follower& follower) const {
-    return follower.durable_count <= last_index_;
-  }
   std::uint64_t get_released_index() const {
     return last_index_ - records_.size();
   }
   pb::StoredInterval find_replicated_interval() const;
   void sync_member(Follower& follower);
-  void resume_member(Follower& follower, PeerRoute route, std::uint64_t index);
+  void resume_member(Follower& follower, std::uint64_t index);
   void send_record(Follower& follower, std::uint64_t index);
   void handle_failure(Follower& follower, std::uint64_t sync_count,
                       const absl::Status& error);

@@ -71,7 +71,7 @@ struct ReplicaNode : Clock, Network {
                                  *append.mutable_changes());
     append.add_lps(lp);
     append.set_covered_time(time);
-    replicas->append_history(std::move(append));
+    replicas->append_history(append, append.SerializeAsString());
   }
 
   void sync_log() {
@@ -178,7 +178,7 @@ TEST_F(ReplicaDurabilityTest, UncommittedReadingsDoNotPreventTruncation) {
   pb::Append append;
   for (Time time = kHour; time < kHour + 100; ++time)
     append_reading({.time = time}, *append.mutable_readings());
-  node.replicas->append_history(std::move(append));
+  node.replicas->append_history(append, append.SerializeAsString());
 
   run_steps(600);
 

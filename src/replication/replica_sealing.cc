@@ -179,7 +179,7 @@ bool ReplicaStore::depends_on_unsynced_segment(
     return entry.has_reset()
                ? !entry.reset().tail().empty() &&
                      segments_.has_unsynced_segment(entry.reset().lp())
-               : !entry.has_append();
+               : entry.has_dropped_lp();
   });
 }
 

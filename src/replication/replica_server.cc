@@ -10,9 +10,9 @@ ReplicaServer::ReplicaServer(const ReplicaContext& context,
                              std::function<void()> on_fenced)
     : context_(context), on_fenced_(std::move(on_fenced)) {
   Messenger& messenger = context.node.messenger;
-  messenger.register_service<pb::Append, pb::AppendReply>(
-      [this](Peer, pb::Append& append, Callback<pb::AppendReply> reply) {
-        serve_append(append, std::move(reply));
+  messenger.register_body_service<pb::Append, pb::AppendReply>(
+      [this](Peer, std::string_view body, Callback<pb::AppendReply> reply) {
+        serve_append(body, std::move(reply));
       });
   messenger.register_service<pb::SyncRequest, pb::SyncReply>(
       [this](Peer, pb::SyncRequest& request, Callback<pb::SyncReply> reply) {
@@ -55,8 +55,14 @@ absl::Status ReplicaServer::adopt_target(const pb::RecoveryTarget& target) {
   return absl::OkStatus();
 }
 
-void ReplicaServer::serve_append(pb::Append& append,
+void ReplicaServer::serve_append(std::string_view body,
                                  Callback<pb::AppendReply> reply) {
+  // Reusing the buffers of a message saves an allocation for each state.
+  constexpr std::size_t kMaxReusedBytes = 256 << 10;
+  pb::Append large_append;
+  pb::Append& append = body.size() > kMaxReusedBytes ? large_append : append_;
+  TWINWARP_CHECK(
+      append.ParseFromArray(body.data(), static_cast<int>(body.size())));
   if (append.epoch() < replicas_.get_epoch())
     return reply(get_epoch_error(append.epoch()));
   for (const LpIndex lp : append.lps()) {
@@ -69,8 +75,7 @@ void ReplicaServer::serve_append(pb::Append& append,
     }
   }
   pb::AppendReply result;
-  *result.mutable_stored_interval() =
-      replicas_.append_history(std::move(append));
+  *result.mutable_stored_interval() = replicas_.append_history(append, body);
   replicas_.await_durable(
       [reply = std::move(reply), result] { reply(result); });
 }

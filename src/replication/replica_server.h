@@ -27,7 +27,7 @@ class ReplicaServer {
 
   // Ends the earlier epochs, if `target` is this incarnation.
   absl::Status adopt_target(const pb::RecoveryTarget& target);
-  void serve_append(pb::Append& append, Callback<pb::AppendReply> reply);
+  void serve_append(std::string_view body, Callback<pb::AppendReply> reply);
   void serve_sync(pb::SyncRequest& request, Callback<pb::SyncReply> reply);
   void post_fence(pb::FenceRequest request, Callback<pb::FenceReply> reply);
   pb::FenceReply describe_replicas(const pb::FenceRequest& request) const;
@@ -42,6 +42,8 @@ class ReplicaServer {
   std::map<LpIndex, MemberSync> syncs_;
   // By TailRequest.copy_id.
   std::map<std::uint64_t, ServedTail> served_tails_;
+  // The last record that was received.
+  pb::Append append_;
 };
 
 }  // namespace twinwarp

@@ -118,7 +118,8 @@ void ReplicaStore::record_commit_time(Time time) {
   record_.set_commit_time(std::max(time, record_.commit_time()));
 }
 
-pb::StoredInterval ReplicaStore::append_history(pb::Append append) {
+pb::StoredInterval ReplicaStore::append_history(const pb::Append& append,
+                                                std::string_view serialized) {
   apply_append(append);
   Time begin_time = kMinTime;
   Time end_time = kMaxTime;
@@ -126,7 +127,12 @@ pb::StoredInterval ReplicaStore::append_history(pb::Append append) {
     begin_time = std::max(begin_time, replicas_[lp]->missing_end_time);
     end_time = std::min(end_time, replicas_[lp]->final_time);
   }
-  *record_.add_entries()->mutable_append() = std::move(append);
+  // The wire format is that of Entry.append, without a second serialization.
+  pb::LogRecord::Entry& entry = *record_.add_entries();
+  entry.GetReflection()
+      ->MutableUnknownFields(&entry)
+      ->AddLengthDelimited(pb::LogRecord::Entry::kAppendFieldNumber)
+      ->assign(serialized);
   pb::StoredInterval interval;
   interval.set_begin_time(begin_time);
   interval.set_end_time(end_time);
@@ -263,13 +269,23 @@ Replica* ReplicaStore::find_append_target(const pb::Append& append,
 }
 
 void ReplicaStore::apply_append(const pb::Append& append) {
-  const auto find_target = std::bind_front(&ReplicaStore::find_append_target,
-                                           this, std::cref(append));
-  for (const Reading& reading : unpack_readings(append.readings())) {
-    if (Replica* replica =
-            find_target(context_.model.get_sensor_lp(reading.sensor))) {
-      insert_reading(reading, *replica);
-    }
+  // Up to format 4, a record with only readings names no LP.
+  for (LpIndex lp = 0; append.record_index() == 0 && lp < replicas_.size();
+       ++lp)
+    append_targets_[lp] = find_append_target(append, lp);
+  for (const LpIndex lp : append.lps())
+    append_targets_[lp] = find_append_target(append, lp);
+  const auto find_target = [this](LpIndex lp) { return append_targets_[lp]; };
+  const std::vector<Reading> readings = unpack_readings(append.readings());
+  // In a loop of their own, the cache misses of these lookups overlap.
+  std::vector<Replica*> targets(readings.size());
+  std::ranges::transform(
+      readings, targets.begin(), [&](const Reading& reading) {
+        return find_target(context_.model.get_sensor_lp(reading.sensor));
+      });
+  for (std::size_t index = 0; index < readings.size(); ++index) {
+    if (targets[index] != nullptr)
+      insert_reading(readings[index], *targets[index]);
   }
   apply_revocations(append);
   const std::vector<LpIndex>& object_lps = context_.model.object_lps;

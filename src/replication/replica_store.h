@@ -113,7 +113,8 @@ class ReplicaStore {
 
   // Applies `append` to each of its LPs of which it is the next record.
   // Returns what this node will have of all of them after its next sync.
-  pb::StoredInterval append_history(pb::Append append);
+  pb::StoredInterval append_history(const pb::Append& append,
+                                    std::string_view serialized);
   // Does one short step toward a replica that start_log accepts. Returns
   // whether another must follow.
   bool advance_preparation(LpIndex lp, const pb::CommitPoint& commit);
@@ -221,6 +222,8 @@ class ReplicaStore {
   SegmentStore& segments_;
   // Indexed by LP.
   std::vector<std::optional<Replica>> replicas_;
+  // The results of find_append_target for the LPs of the current record.
+  std::vector<Replica*> append_targets_{replicas_.size()};
   std::map<LpIndex, TailCopy> copies_;
   // Includes those of copies_.
   std::size_t reading_count_ = 0;

@@ -4,11 +4,6 @@
 #include <utility>
 
 namespace twinwarp {
-namespace {
-
-constexpr std::uint32_t kMaxEvictedAttemptCount = 4;
-
-}  // namespace
 
 TailCopier::~TailCopier() {
   for (const auto& [lp, transfer] : transfers_)
@@ -41,41 +36,31 @@ void TailCopier::start_transfer(LpIndex lp) {
   request_page(lp);
 }
 
-PeerRoute TailCopier::get_route() const {
-  if (attempt_ < 2) return source_.route;
-  const std::vector<PeerRoute> routes =
-      context_.node.list_routes(source_.route.target, attempt_);
-  return routes[attempt_ / 2 % routes.size()];
-}
-
-// A link may fail only for the connection of one lane.
+// An evicted node may be reachable only on the live lane of an explicit route.
 void TailCopier::request_page(LpIndex lp) {
-  const pb::TailRequest& request = transfers_.at(lp).request;
+  const Transfer& transfer = transfers_.at(lp);
   context_.node.messenger.call_peer<pb::TailReply>(
-      get_route(), attempt_ % 2 == 0 ? Lane::kBulk : Lane::kLive, request,
-      std::min(2 * context_.node.get_call_timeout() * (attempt_ + 1),
-               context_.node.extend_timeout(kRecoveryCallTimeout)),
-      lifetime_.guard_callback([this, lp, attempt = attempt_,
-                                work_class = get_work_class(request)](
+      source_.route, transfer.failure_count == 0 ? Lane::kBulk : Lane::kLive,
+      transfer.request, context_.node.extend_timeout(kRecoveryCallTimeout),
+      lifetime_.guard_callback([this, lp,
+                                work_class = get_work_class(transfer.request)](
                                    absl::StatusOr<pb::TailReply> reply) {
-        if (!reply.ok()) return handle_failure(lp, attempt, reply.status());
+        if (!reply.ok()) return handle_failure(lp, reply.status());
         post_step(work_class, [this, lp, page = *std::move(reply)]() mutable {
           store_page(lp, std::move(page));
         });
       }));
 }
 
-void TailCopier::handle_failure(LpIndex lp, std::uint32_t attempt,
-                                const absl::Status& error) {
+void TailCopier::handle_failure(LpIndex lp, const absl::Status& error) {
   // The source has discarded its snapshot.
   if (absl::IsNotFound(error)) return start_transfer(lp);
-  attempt_ = std::max(attempt_, attempt + 1);
   if (!absl::IsUnavailable(error) ||
-      (!source_.is_participant && attempt_ >= kMaxEvictedAttemptCount)) {
+      (!source_.is_participant && ++transfers_.at(lp).failure_count > 1)) {
     return finish_transfer(lp, error);
   }
   context_.node.tasks.schedule_timer(
-      attempt == 0 ? 0 : context_.node.get_heartbeat_interval(),
+      RetryPolicy().max_delay,
       lifetime_.guard_callback([this, lp] { request_page(lp); }));
 }
 
@@ -112,7 +97,7 @@ void TailCopier::preserve_old_tail(LpIndex lp, Time end_time) {
   if (end_time <= replica.tail.checkpoint.snapshot.time)
     return start_transfer(lp);
   context_.loader.copy_segments_from(
-      get_route(), replica.id,
+      source_.route, replica.id,
       context_.node.get_layout().find_segment(lp, end_time).index + 1,
       lifetime_.guard_callback([this, lp](bool /*have_participants_replied*/) {
         start_transfer(lp);

@@ -21,13 +21,13 @@ struct ReplicaContext {
 };
 
 // Replaces tails of this node by those of one other member of their logs. It
-// copies only what differs, and changes its route after a failure.
+// copies only what differs.
 class TailCopier {
  public:
   struct Source {
     PeerRoute route;
     pb::RecoveryTarget target;
-    // A node that takes no part in the epoch is tried only a few times.
+    // A node that takes no part in the epoch is tried only twice.
     bool is_participant = true;
   };
 
@@ -47,17 +47,17 @@ class TailCopier {
     StatusCallback done;
     pb::TailRequest request;
     bool is_old_tail_preserved = false;
+    // Counted only for an evicted source.
+    std::uint32_t failure_count = 0;
   };
 
   void start_transfer(LpIndex lp);
   void request_page(LpIndex lp);
-  void handle_failure(LpIndex lp, std::uint32_t attempt,
-                      const absl::Status& error);
+  void handle_failure(LpIndex lp, const absl::Status& error);
   void store_page(LpIndex lp, pb::TailReply reply);
   void preserve_old_tail(LpIndex lp, Time end_time);
   void finish_transfer(LpIndex lp, const absl::Status& status);
   void post_step(WorkClass work_class, std::function<void()> step);
-  PeerRoute get_route() const;
 
   const ReplicaContext context_;
   const Source source_;
@@ -65,8 +65,6 @@ class TailCopier {
   const PageLimits limits_{context_.node.memory_budget_bytes};
   AsyncSemaphore permits_{limits_.transfer_count};
   std::map<LpIndex, Transfer> transfers_;
-  // Selects the route, the lane and the timeout.
-  std::uint32_t attempt_ = 0;
   Lifetime lifetime_;
 };
 

@@ -1,7 +1,7 @@
 // The part of ReplicaStore that tells final history from tentative history.
 
 #include <algorithm>
-#include <set>
+#include <map>
 
 #include "absl/container/flat_hash_map.h"
 #include "replication/replica_store.h"
@@ -64,17 +64,19 @@ pb::Reset Replica::describe_state(LpIndex lp) const {
 void ReplicaStore::apply_revocations(const pb::Append& append) {
   const Time commit_time = append.position().commit_time();
   RevocationTimes revocations;
-  std::set<LpIndex> lps;
+  std::map<LpIndex, Time> first_times;
   for (int index = 0; index < append.revoked_objects_size(); ++index) {
     TWINWARP_CHECK(append.revoked_times(index) > commit_time);
     revocations[append.revoked_objects(index)] = append.revoked_times(index);
-    lps.insert(context_.model.object_lps[append.revoked_objects(index)]);
+    const LpIndex lp = context_.model.object_lps[append.revoked_objects(index)];
+    Time& first_time = first_times.try_emplace(lp, kMaxTime).first->second;
+    first_time = std::min(first_time, append.revoked_times(index));
   }
-  for (const LpIndex lp : lps) {
+  for (const auto& [lp, first_time] : first_times) {
     Replica* const replica = find_append_target(append, lp);
     if (replica == nullptr) continue;
-    erase_revoked(replica->tail.changes, commit_time + 1, revocations);
-    erase_revoked(replica->tail.events, commit_time + 1, revocations);
+    erase_revoked(replica->tail.changes, first_time, revocations);
+    erase_revoked(replica->tail.events, first_time, revocations);
   }
 }
 

@@ -97,11 +97,21 @@ class Messenger : public NetworkHandler {
   template <typename Request, typename Reply>
   void register_service(
       std::function<void(Peer, Request&, Callback<Reply>)> serve) {
+    register_body_service<Request, Reply>(
+        [serve = std::move(serve)](Peer peer, std::string_view body,
+                                   Callback<Reply> reply) {
+          auto request = parse_message<Request>(body);
+          serve(peer, request, std::move(reply));
+        });
+  }
+  // The same for a service that parses the request itself.
+  template <typename Request, typename Reply>
+  void register_body_service(
+      std::function<void(Peer, std::string_view, Callback<Reply>)> serve) {
     handlers_[get_type<Request>()] = [this, serve = std::move(serve)](
                                          Peer peer, Channel channel,
                                          const pb::Frame& frame) {
-      auto request = parse_message<Request>(frame.body());
-      serve(peer, request,
+      serve(peer, frame.body(),
             [this, channel,
              call_id = frame.call_id()](absl::StatusOr<Reply> reply) {
               if (!reply.ok())

@@ -18,7 +18,7 @@ MUTATIONS = [
     Mutation(
         "acknowledge_append_before_sync",
         "replication/replica_server.cc",
-        "replicas_.append_history(std::move(append));",
+        "replicas_.append_history(append, body);",
         "ORIGINAL if (MUTANT) return reply(result);",
     ),
     Mutation(
