@@ -5,8 +5,11 @@ JOBS ?= $(shell nproc)
 CMAKE_OPTIONS ?=
 CTEST_OPTIONS ?=
 PYTEST_OPTIONS ?=
+TARGETS ?= all
 # An end-to-end test runs a five-node cluster, so it gets four cores.
 PYTEST_JOBS ?= $(shell expr \( $(JOBS) + 3 \) / 4)
+# The layers whose unit tests start threads.
+THREADED_LAYERS = api client connectors http kernel node scenario storage transport
 # The end-to-end tests that reach every thread of a node.
 SANITIZED_TESTS = $(addprefix tests/end_to_end/operations/, \
   test_deployment.py test_node_changes.py)
@@ -30,7 +33,7 @@ build: configure
 	cmake --build $(BUILD_DIR) -j $(JOBS) --target twinwarp
 
 build-all: test-packages configure
-	$(IDLE_PRIORITY) cmake --build $(BUILD_DIR) -j $(JOBS)
+	$(IDLE_PRIORITY) cmake --build $(BUILD_DIR) -j $(JOBS) --target $(TARGETS)
 
 test: test-unit test-end-to-end
 
@@ -63,14 +66,14 @@ test-asan-requests: test-packages
 	  PYTEST_OPTIONS="$(SANITIZED_REQUEST_TESTS)" \
 	  CMAKE_OPTIONS=-DTWINWARP_SANITIZE=address,undefined
 
-# The simulator has one thread.
 # A suppression matches only a stack that is still in the history.
 test-tsan:
 	TSAN_OPTIONS="halt_on_error=1 history_size=7 suppressions=$(CURDIR)/tools/tsan-suppressions.txt" \
 	  setarch -R $(MAKE) test BUILD_DIR=build-tsan \
 	  PYTEST_OPTIONS="$(SANITIZED_TESTS)" \
 	  CMAKE_OPTIONS=-DTWINWARP_SANITIZE=thread \
-	  CTEST_OPTIONS="--label-exclude simulator"
+	  TARGETS="twinwarp $(THREADED_LAYERS:=_test)" \
+	  CTEST_OPTIONS="--label-regex '$(subst $() ,|,$(THREADED_LAYERS))'"
 
 demo: build
 	tools/demo

@@ -81,6 +81,7 @@ def list_requests(plant, at):
             ("/v1/objects/{name}/history", name, interval),
             ("/v1/kpis", "", f"object={name}&{interval}"),
             ("/v1/readings", "", f"object={name}&{interval}"),
+            ("/v1/events", "", f"object={name}&types=status&{interval}"),
         ]
     reads += [
         ("/v1/objects/{name}", "gun", "consistency=speculative"),
@@ -94,6 +95,7 @@ def list_requests(plant, at):
         ("/v1/forecast/record", "", ""),
         ("/v1/series-claims", "", ""),
         ("/v1/cluster/pending", "", ""),
+        ("/v1/node/upgrade", "", "id=1"),
         ("/v1/scenarios/{id}", UNKNOWN_SCENARIO_ID, "area=annex"),
         ("/v1/scenarios/{id}/csv", UNKNOWN_SCENARIO_ID, ""),
     ]
@@ -108,6 +110,8 @@ def list_requests(plant, at):
         ("POST", "/v1/series-claims", "", "", b""),
         ("POST", "/v1/late-pages", "", "", b""),
         ("PATCH", "/v1/settings", "", "", {"max_hold": "10m"}),
+        ("POST", "/v1/node/upgrade", "", "id=1", None),
+        ("PUT", "/v1/node/upgrade", "", "id=0", None),
         ("PUT", "/v1/backup", "", instant, None),
         ("PUT", "/v1/nodes/{index}/drain", "9", "", None),
         ("PUT", "/v1/nodes/{index}/lost", "9", "", None),
