@@ -124,6 +124,18 @@ MUTATIONS = [
         "(MUTANT || ORIGINAL)",
     ),
     Mutation(
+        "send_updates_through_one_tree",
+        "commit/tree_relay.cc",
+        "position_.parents.size() > 1",
+        "!MUTANT && ORIGINAL",
+    ),
+    Mutation(
+        "accept_update_after_gap",
+        "commit/tree_relay.cc",
+        "update.sequence() != next_sequence",
+        "!MUTANT && ORIGINAL",
+    ),
+    Mutation(
         "use_watermark_of_one_part",
         "sources/watermark_assembler.h",
         "part.count() <= 1",
