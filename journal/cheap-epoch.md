@@ -49,10 +49,14 @@ A joining node used to connect to its peers before its epoch, on the coordinator
 
 ## Frequent epochs
 
+We ran the end-to-end tests of what-ifs, orders, edits, queries, source deletion and the late archive on a build that ended each epoch after 450 ms.
+
 | What an epoch's end affects | Decision |
 |---|---|
 | Command fences, order tokens and announced closes | Void, as before. Their senders repeat them. |
-| Series claims, the late archive and what-if records, through `confirm_epoch` | Unchanged: a restart of a voter still starts an epoch. |
+| Series claims, the late archive and what-if records, through `confirm_epoch` | Each epoch failed the calls in progress. Now only one with other members does. |
+| `missing_segment_count` | Each epoch raised it until all nodes had counted, so `cluster wait` never ended with an epoch every 450 ms. With the same members, status now keeps a 0 for 500 ms. |
+| Calls that the coordinator had not answered | They timed out after 600 ms. They now fail at once, and are repeated at the activation. |
 | `epoch_ends` | Unchanged: one entry for each epoch, until history is complete. |
 | The lag that writers without a hold get after an interruption | It was kept until `lateness` after the *last* epoch, and so accumulated. Each interruption's part now ends by itself. |
 | The order of line-protocol heartbeats | It was forgotten, and now belongs to the node. |

@@ -51,9 +51,10 @@ void CommitReader::read_commit_point(Callback<Time> done) {
 void CommitReader::confirm_epoch(std::uint64_t epoch, StatusCallback done) {
   read_commit_point(
       [this, epoch, done = std::move(done)](const absl::StatusOr<Time>& time) {
-        if (std::max(delegated_epoch_, view_.configuration.epoch()) > epoch) {
-          return done(
-              absl::UnavailableError(fmt::format("epoch {} has ended", epoch)));
+        if (std::max(delegated_epoch_, view_.configuration.membership_epoch()) >
+            epoch) {
+          return done(absl::UnavailableError(
+              fmt::format("the members have changed since epoch {}", epoch)));
         }
         done(time.status());
       });
@@ -175,7 +176,8 @@ void CommitReader::delegate_reads() {
         [this, id = read->id](const absl::StatusOr<pb::CommitPoint>& point) {
           if (point.ok()) {
             view_.record_coordinator_point(*point);
-            delegated_epoch_ = std::max(delegated_epoch_, point->epoch());
+            delegated_epoch_ =
+                std::max(delegated_epoch_, point->membership_epoch());
             return answer_reads(id);
           }
           answer_reads(id, point.status());

@@ -76,7 +76,7 @@ class CommitReader {
   std::uint64_t last_read_id_ = 0;
   // The reads through this one wait for coordinator_.
   std::uint64_t last_delegated_id_ = 0;
-  // The newest epoch whose coordinator has answered a delegated read.
+  // The newest membership_epoch in the reply to a delegated read.
   std::uint64_t delegated_epoch_ = 0;
   // The reads through this one have had a round in this epoch.
   std::uint64_t last_attempted_id_ = 0;

@@ -120,12 +120,21 @@ void ControlNode::handle_updates(pb::UpdateBatch& batch) {
   if (coordinator_) coordinator_->handle_updates(batch);
 }
 
+template <typename Reply>
+Callback<Reply> ControlNode::track_reply(Callback<Reply> reply) {
+  const auto entry = pending_replies_.emplace(pending_replies_.begin(), reply);
+  return [this, entry, reply = std::move(reply)](absl::StatusOr<Reply> result) {
+    pending_replies_.erase(entry);
+    reply(std::move(result));
+  };
+}
+
 template <typename Request, typename Reply, typename Serve>
 void ControlNode::register_coordinator_service(Serve serve) {
   context_.messenger.register_service<Request, Reply>(
       [this, serve](Peer, Request& request, Callback<Reply> reply) {
         if (!is_coordinating()) return reply(get_role_error());
-        serve(request, std::move(reply));
+        serve(request, track_reply(std::move(reply)));
       });
 }
 
@@ -154,10 +163,8 @@ void ControlNode::send_confirmed_reply(absl::StatusOr<Reply> result,
   // These errors assert nothing, and the caller retries.
   if (absl::IsUnavailable(result.status()) || absl::IsAborted(result.status()))
     return reply(std::move(result));
-  unconfirmed_replies_.emplace_back(reply);
   coordinator_->confirm_leadership(
-      [this, reply, result = std::move(result)]() mutable {
-        unconfirmed_replies_.pop_front();
+      [reply = track_reply(reply), result = std::move(result)]() mutable {
         reply(std::move(result));
       });
 }
@@ -244,8 +251,12 @@ void ControlNode::end_epoch() {
         context_.messenger.send_message(voter, pb::Resignation());
     }
   }
-  for (const StatusCallback& fail : std::exchange(unconfirmed_replies_, {}))
+  // The newest first, because one may wrap an older one, which it then erases.
+  while (!pending_replies_.empty()) {
+    const StatusCallback fail = std::move(pending_replies_.front());
+    pending_replies_.pop_front();
     fail(get_role_error());
+  }
   coordinator_.reset();
 }
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <deque>
+#include <list>
 #include <memory>
 
 #include "commit/read_meter.h"
@@ -25,6 +25,10 @@ class ControlNode {
   void handle_updates(pb::UpdateBatch& batch);
 
  private:
+  // Returns a callback for coordinator_. If that ends without calling it, the
+  // caller gets an error at once instead of a timeout.
+  template <typename Reply>
+  Callback<Reply> track_reply(Callback<Reply> reply);
   // Serves `Request` with `serve` while this node coordinates a running epoch.
   template <typename Request, typename Reply, typename Serve>
   void register_coordinator_service(Serve serve);
@@ -56,8 +60,8 @@ class ControlNode {
   Voter voter_;
   CoordinatorState state_;
   std::unique_ptr<Coordinator> coordinator_;
-  // In the order of their confirmations. The end of the epoch fails them.
-  std::deque<StatusCallback> unconfirmed_replies_;
+  // See track_reply.
+  std::list<StatusCallback> pending_replies_;
   ReadMeter read_meter_{context_};
   Time next_election_time_ = 0;
 };

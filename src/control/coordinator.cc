@@ -23,6 +23,8 @@
 namespace twinwarp {
 namespace {
 
+// Every node reports its copies within this time of an epoch's start.
+constexpr Duration kRecountDuration = 500 * kMillisecond;
 constexpr Duration kSupervisionInterval = 20 * kMillisecond;
 
 void record_clock_sample(ClusterClock& clock, NodeIndex voter,
@@ -95,6 +97,7 @@ pb::CommitPoint Coordinator::get_commit_point() const {
   pb::CommitPoint point;
   point.set_epoch(configuration_.epoch());
   point.set_time(driver_->get_commit_time());
+  point.set_membership_epoch(configuration_.membership_epoch());
   point.set_switch_count(context_.genesis.switches_size());
   point.set_settings_version(context_.get_settings().version());
   return point;
@@ -436,6 +439,11 @@ void Coordinator::start_recovery() {
   state_.balancer.apply_plan(configuration_);
   has_deferred_primaries_ = select_primaries(
       previous, state_.complete_epoch == previous.epoch(), configuration_);
+  if (state_.complete_epoch == previous.epoch() &&
+      configuration_.membership_epoch() <= previous.epoch() &&
+      has_same_log_members(previous, configuration_)) {
+    recount_end_time_ = context_.get_running_time() + kRecountDuration;
+  }
   set_epoch_ends(previous, proposer_.get_value(), state_.complete_epoch,
                  configuration_);
 

@@ -129,6 +129,7 @@ class Coordinator {
   std::set<NodeIndex> get_drained_nodes() const;
   // The nodes that get no LPs: those drained and those declared lost.
   std::set<NodeIndex> get_excluded_nodes() const;
+  std::uint64_t count_missing_copies() const;
   void add_warnings(pb::ClusterStatus& status) const;
 
   const NodeContext& context_;
@@ -154,6 +155,9 @@ class Coordinator {
   std::optional<RevisionSwitcher> switcher_;
   // The result of select_primaries.
   bool has_deferred_primaries_ = false;
+  // The previous epoch had all copies, on the same nodes. Until this running
+  // time, status assumes that they remain.
+  Time recount_end_time_ = kInfinitePast;
 };
 
 }  // namespace twinwarp

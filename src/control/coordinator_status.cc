@@ -35,9 +35,8 @@ pb::ClusterStatus Coordinator::get_status() const {
   const bool are_sources_current = holds_.add_status(status);
   const bool has_zones = !create_zone_map(status.configuration()).empty();
   if (has_zones) status.set_zone_risk("the cluster is recovering from a fault");
+  status.set_missing_segment_count(count_missing_copies());
   if (!driver_ || !driver_->get_report()) {
-    // Whoever waits for 0 before stopping a node must keep waiting.
-    status.set_missing_segment_count(context_.model.lp_count);
     status.set_holding_commit(describe_recovery());
     const std::vector<NodeIndex>& awaited = state_.blocking_cause.awaited_nodes;
     status.mutable_awaited_nodes()->Assign(awaited.begin(), awaited.end());
@@ -46,9 +45,6 @@ pb::ClusterStatus Coordinator::get_status() const {
   const pb::Report& report = *driver_->get_report();
   status.set_holding_commit(driver_->describe_limit());
   *status.mutable_flow_limit() = driver_->get_flow_limit();
-  // The move that follows may need further copies.
-  status.set_missing_segment_count(std::max<std::uint64_t>(
-      report.missing_segment_count(), has_deferred_primaries_));
   status.set_lost_segment_count(report.lost_segment_count());
   status.set_committed_event_count(report.committed_event_count());
   status.set_rolled_back_count(report.rolled_back_count());
@@ -87,6 +83,15 @@ pb::ClusterStatus Coordinator::get_status() const {
   }
   status.set_healthy(is_healthy);
   return status;
+}
+
+std::uint64_t Coordinator::count_missing_copies() const {
+  // The move that follows may need further copies.
+  const std::uint64_t min_count = has_deferred_primaries_ ? 1 : 0;
+  if (context_.get_running_time() < recount_end_time_) return min_count;
+  // Whoever waits for 0 before stopping a node must keep waiting.
+  if (!driver_ || !driver_->get_report()) return context_.model.lp_count;
+  return std::max(min_count, driver_->get_report()->missing_segment_count());
 }
 
 std::string Coordinator::describe_recovery() const {

@@ -167,6 +167,17 @@ std::vector<NodeIndex> list_log_members(const pb::Configuration& configuration,
   return members;
 }
 
+bool has_same_log_members(const pb::Configuration& left,
+                          const pb::Configuration& right) {
+  return std::ranges::equal(left.lps(), right.lps(),
+                            [](const auto& first, const auto& second) {
+                              return std::ranges::is_permutation(
+                                         first.replicas(), second.replicas()) &&
+                                     std::ranges::is_permutation(
+                                         first.witnesses(), second.witnesses());
+                            });
+}
+
 bool is_replica(const pb::Configuration& configuration, LpIndex lp,
                 NodeIndex node) {
   if (configuration.lps().empty()) return false;

@@ -31,6 +31,9 @@ inline NodeIndex get_primary(const pb::Configuration& configuration,
 // The replicas, followed by the witnesses.
 std::vector<NodeIndex> list_log_members(const pb::Configuration& configuration,
                                         LpIndex lp);
+// Whether each LP has the same replicas and witnesses in both, in any order.
+bool has_same_log_members(const pb::Configuration& left,
+                          const pb::Configuration& right);
 bool is_replica(const pb::Configuration& configuration, LpIndex lp,
                 NodeIndex node);
 std::vector<LpIndex> list_primary_lps(const pb::Configuration& configuration,

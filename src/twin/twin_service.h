@@ -122,8 +122,8 @@ class TwinService {
   // Linearizable. Succeeds only if this node has every switch and every change
   // of the settings that was acknowledged before the call.
   virtual void get_commit_point(Callback<Time> done) = 0;
-  // Succeeds only if no epoch after `epoch` was activated before the call. No
-  // reply that has arrived is then from a machine that a later epoch replaced.
+  // Succeeds only if no epoch after `epoch` has changed the members before the
+  // call. No reply that has arrived is then from a machine that was replaced.
   virtual void confirm_epoch(std::uint64_t epoch, StatusCallback done) = 0;
 
   // Returns the cluster's time. It exceeds every result that any node had

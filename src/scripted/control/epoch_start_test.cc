@@ -78,6 +78,53 @@ TEST_F(EpochStartTest, AnInterruptedRequestIsAccepted) {
             Admission::kAccepted);
 }
 
+TEST_F(EpochStartTest, OnlyAChangeOfMembersMakesStatusAwaitTheCopies) {
+  start_stalled_epoch();
+  EXPECT_EQ(read_status(0).missing_segment_count(), 0);
+  get_cluster().run_for(500 * kMillisecond);
+  EXPECT_GT(read_status(0).missing_segment_count(), 0);
+  set_quorum_stalled(kStalledLp, false);
+  ASSERT_TRUE(wait_for_commit(0, kMinute));
+  ASSERT_EQ(read_status(0).missing_segment_count(), 0);
+
+  set_quorum_stalled(kStalledLp, true);
+  get_cluster().get_service(0).set_drained(1, true, [](const absl::Status&) {});
+  get_cluster().run_for(50 * kMillisecond);
+  EXPECT_GT(read_status(0).missing_segment_count(), 0);
+}
+
+TEST_F(EpochStartTest, OnlyAChangeOfMembersEndsAConfirmedEpoch) {
+  ScriptedCluster& cluster = get_cluster();
+  const auto confirm_epoch = [&, epoch = get_epoch()] {
+    return run_command([&](StatusCallback done) {
+      cluster.get_service(9).confirm_epoch(epoch, std::move(done));
+    });
+  };
+  set_lateness(0);
+  EXPECT_TRUE(confirm_epoch().ok());
+  cluster.stop_nodes({3});
+  cluster.start_nodes({3});
+  ASSERT_TRUE(wait_for_commit(3));
+  EXPECT_FALSE(confirm_epoch().ok());
+}
+
+TEST_F(EpochStartTest, NoCallToTheCoordinatorWaitsForItsTimeout) {
+  ScriptedCluster& cluster = get_cluster();
+  cluster.get_service(0).change_settings({}, [](const auto&) {});
+  const std::uint64_t epoch = get_epoch();
+  std::vector<Future<Time>> times;
+  for (int count = 0; count < 40; ++count) {
+    times.push_back(start_future<Time>([&](Callback<Time> done) {
+      cluster.get_service(9).issue_input_time(std::move(done));
+    }));
+    cluster.run_for(kMillisecond);
+  }
+  cluster.run_for(30 * kMillisecond);
+  ASSERT_GT(get_epoch(), epoch);
+  for (const Future<Time>& time : times)
+    EXPECT_TRUE(time->has_value() && time->value().ok());
+}
+
 TEST_F(EpochStartTest, TheFirstCommitNeedsNoAnswerToAWave) {
   ScriptedCluster& cluster = get_cluster();
   submit_watermarks(cluster.get_time());
