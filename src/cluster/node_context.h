@@ -31,13 +31,10 @@ struct NodeContext {
     return backoff.get_timeout(get_settings().failure_timeout());
   }
   // The silence after which a primary or the coordinator loses that role.
-  Duration get_silence_timeout() const {
-    return get_failure_timeout() / (kDemotesSilentPrimaries ? 2 : 1);
-  }
+  Duration get_silence_timeout() const { return get_failure_timeout() / 2; }
   // The silence after which a node loses its replicas.
   Duration get_eviction_timeout() const {
     const Duration timeout = get_failure_timeout();
-    if (!kDemotesSilentPrimaries) return timeout;
     return std::max(timeout, std::min(kEvictionTimeout, 4 * timeout));
   }
   // Heartbeats also sample the clocks, so a long timeout does not slow them.

@@ -2,21 +2,24 @@
 
 #include <algorithm>
 #include <cstddef>
+#include <utility>
 
 #include "base/time.h"
 
 namespace twinwarp {
 
 // Lengthens the failure timeout while nodes are too busy to meet it. Each false
-// suspicion costs an epoch, whose work would otherwise cause the next one. See
-// journal/failure-detector.md.
+// suspicion costs an epoch, whose work would otherwise cause the next one. A
+// stall of a machine lengthens nothing. See journal/failure-detector.md.
 class TimeoutBackoff {
  public:
   // `minimum` is settings.failure_timeout.
   Duration get_timeout(Duration minimum) const {
-    const bool is_engine_starting = commit_count_ < kStartingCommitCount;
-    return std::max({minimum, std::min(backlog_ / 2, kMaxFactor * minimum),
-                     is_engine_starting ? engine_start_timeout_ : 0});
+    const Duration busy_timeout = std::max(
+        backlog_ / 2,
+        kTaskFactor * std::max(get_task_duration(), cluster_task_duration_));
+    return std::max({minimum, std::min(busy_timeout, kMaxFactor * minimum),
+                     is_engine_starting() ? engine_start_timeout_ : 0});
   }
 
   // Replacing an engine and writing its first commit batch are single tasks
@@ -26,31 +29,62 @@ class TimeoutBackoff {
         static_cast<Duration>(count) * kEngineStartTimeoutPerObject;
   }
 
-  // `due_time` would be committed by now, if the cluster kept up.
-  void start_epoch(Time commit_time, Time due_time) {
+  // `backlog` is how far `commit_time` is from the time that could be
+  // committed.
+  void start_epoch(Time commit_time, Duration backlog) {
     commit_count_ = 0;
     commit_time_ = commit_time;
-    backlog_ = due_time - commit_time;
+    backlog_ = backlog;
   }
-  // The backlog does not grow while commit stalls, which a failure causes.
-  void record_commit(Time commit_time, Time due_time) {
-    if (commit_time <= commit_time_) return;
-    commit_count_ = std::min(commit_count_ + 1, kStartingCommitCount);
-    commit_time_ = commit_time;
-    backlog_ = due_time - commit_time;
+  void record_wave(Time commit_time, Duration backlog,
+                   Duration cluster_task_duration) {
+    cluster_task_duration_ = cluster_task_duration;
+    if (commit_time > std::exchange(commit_time_, commit_time)) {
+      commit_count_ = std::min(commit_count_ + 1, kStartingCommitCount);
+      backlog_ = backlog;
+    }
+    // The backlog does not grow while commit stalls, which a failure causes.
+    backlog_ = std::min(backlog_, backlog);
+  }
+
+  // The CPU time between two ticks is about that of the longest task.
+  void record_tick(Time now, Duration cpu_time) {
+    const Duration duration = cpu_time - std::exchange(cpu_time_, cpu_time);
+    if (now >= window_end_time_) {
+      window_end_time_ = now + kTaskWindow;
+      previous_task_duration_ = std::exchange(task_duration_, 0);
+    }
+    if (!is_engine_starting())
+      task_duration_ = std::max(task_duration_, duration);
+  }
+  // The longest of this node in one to two kTaskWindow.
+  Duration get_task_duration() const {
+    return std::max(task_duration_, previous_task_duration_);
   }
 
  private:
   static constexpr int kMaxFactor = 4;
+  // The silence timeout is half of the result, and so three such tasks.
+  static constexpr int kTaskFactor = 6;
+  static constexpr Duration kTaskWindow = 10 * kSecond;
   // About twice the longest such task; see journal/failover.md.
   static constexpr Duration kEngineStartTimeoutPerObject = 10 * kMicrosecond;
   static constexpr int kStartingCommitCount = 2;
+
+  bool is_engine_starting() const {
+    return commit_count_ < kStartingCommitCount;
+  }
 
   Duration engine_start_timeout_ = 0;
   // Since the start of the epoch.
   int commit_count_ = 0;
   Time commit_time_ = kMinTime;
   Duration backlog_ = 0;
+  Duration cpu_time_ = 0;
+  Time window_end_time_ = kMinTime;
+  Duration task_duration_ = 0;
+  Duration previous_task_duration_ = 0;
+  Duration cluster_task_duration_ = 0;
 };
 
 }  // namespace twinwarp

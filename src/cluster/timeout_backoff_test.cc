@@ -14,10 +14,10 @@ TEST(TimeoutBackoffTest, ObjectCountLengthensTimeoutUntilCommitResumes) {
   for (int epoch = 0; epoch < 2; ++epoch) {
     backoff.start_epoch(commit_time, 0);
     EXPECT_EQ(backoff.get_timeout(kSetting), 1500 * kMillisecond);
-    backoff.record_commit(commit_time, 0);
-    backoff.record_commit(++commit_time, 0);
+    backoff.record_wave(commit_time, 0, 0);
+    backoff.record_wave(++commit_time, 0, 0);
     EXPECT_EQ(backoff.get_timeout(kSetting), 1500 * kMillisecond);
-    backoff.record_commit(++commit_time, 0);
+    backoff.record_wave(++commit_time, 0, 0);
     EXPECT_EQ(backoff.get_timeout(kSetting), kSetting);
   }
 }
@@ -25,14 +25,30 @@ TEST(TimeoutBackoffTest, ObjectCountLengthensTimeoutUntilCommitResumes) {
 TEST(TimeoutBackoffTest, TimeoutFollowsTheBacklogButNotAStall) {
   TimeoutBackoff backoff;
   backoff.start_epoch(0, 500 * kMillisecond);
-  backoff.record_commit(0, kMinute);
+  backoff.record_wave(0, kMinute, 0);
   EXPECT_EQ(backoff.get_timeout(kSetting), kSetting);
   backoff.start_epoch(0, 2 * kSecond);
   EXPECT_EQ(backoff.get_timeout(kSetting), kSecond);
-  backoff.record_commit(kSecond, kMinute);
+  backoff.record_wave(kSecond, kMinute, 0);
   EXPECT_EQ(backoff.get_timeout(kSetting), 4 * kSetting);
-  backoff.record_commit(kMinute, kMinute);
+  backoff.record_wave(kSecond, 0, 0);
   EXPECT_EQ(backoff.get_timeout(kSetting), kSetting);
+}
+
+TEST(TimeoutBackoffTest, TimeoutFollowsTheLongestRecentTask) {
+  TimeoutBackoff backoff;
+  for (const Time commit_time : {1, 2}) backoff.record_wave(commit_time, 0, 0);
+  // A suspension takes no CPU time.
+  backoff.record_tick(5 * kSecond, 0);
+  EXPECT_EQ(backoff.get_timeout(kSetting), kSetting);
+  for (const Time now : {6 * kSecond, 20 * kSecond}) {
+    backoff.record_tick(now, 100 * kMillisecond);
+    EXPECT_EQ(backoff.get_timeout(kSetting), 600 * kMillisecond);
+  }
+  backoff.record_tick(30 * kSecond, 100 * kMillisecond);
+  EXPECT_EQ(backoff.get_timeout(kSetting), kSetting);
+  backoff.record_wave(3, 0, 150 * kMillisecond);
+  EXPECT_EQ(backoff.get_timeout(kSetting), 900 * kMillisecond);
 }
 
 }  // namespace

@@ -14,9 +14,6 @@ inline constexpr Duration kRequestTimeout = 2800 * kMillisecond;
 inline constexpr Duration kStatusTimeout = 1500 * kMillisecond;
 // How often a blocked coordinator attempts another epoch.
 inline constexpr Duration kBlockedRetryInterval = kSecond;
-// Off while recovery, writes and waves wait for a silent member, which is then
-// evicted at once. See journal/failure-detector.md.
-inline constexpr bool kDemotesSilentPrimaries = false;
 // The silence that evicts a node, with the default failure_timeout.
 inline constexpr Duration kEvictionTimeout = kSecond;
 // What each of many concurrent probes adds to the others, on a new connection.

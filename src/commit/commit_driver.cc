@@ -401,6 +401,7 @@ void CommitDriver::start_wave(std::optional<Time> bulk_split_time) {
   directive.set_now_lag(clock_.get_time() - directive.now());
   directive.set_is_now_behind(clock_.is_bound_behind());
   directive.set_source_version(proposer_.get_state().source_version());
+  if (report_) directive.set_task_duration(report_->task_duration());
   directive.set_is_history_complete(report_ &&
                                     report_->missing_segment_count() == 0);
   context_.messenger.send_message(context_.get_index(), directive);

@@ -114,17 +114,19 @@ void Coordinator::hold_sources(const pb::HoldRequest& request,
 }
 
 // Such a node acknowledges a known holder's watermarks until its directives
-// time out. A coordinator that is cut off with it sends them for one more
-// failure timeout after the eviction.
+// time out. A coordinator that is cut off with it sends them for a call
+// timeout, which may end after the eviction.
 bool Coordinator::may_evicted_node_acknowledge(
     const std::string& source) const {
   const Time now = context_.get_running_time();
   const Duration elapsed = now - state_.eviction_time.value_or(now);
+  const Duration overlap = std::max<Duration>(
+      context_.get_call_timeout() - context_.get_eviction_timeout(), 0);
   return elapsed < context_.get_watermark_timeout(source) &&
          std::ranges::any_of(configuration_.members(), [&](const auto& member) {
            return member.state() == pb::Member::EVICTED &&
-                  elapsed < get_hold_cache_timeout(context_.get_settings()) +
-                                context_.get_failure_timeout();
+                  elapsed <
+                      get_hold_cache_timeout(context_.get_settings()) + overlap;
          });
 }
 
@@ -532,9 +534,11 @@ Duration Coordinator::get_pacing_duration() const {
   const pb::Settings& settings = context_.get_settings();
   // After a shorter interruption, such as a drain, the delayed requests still
   // wait in their nodes. After a longer one, clients may have to repeat them.
+  // So may those of a silent node.
   const bool is_short =
+      std::ranges::none_of(configuration_.members(), &pb::Member::is_silent) &&
       context_.clock.get_monotonic_time() - state_.view.round_time <
-      kShortPacingDuration;
+          kShortPacingDuration;
   return is_short ? std::min(settings.lateness(), kShortPacingDuration)
                   : settings.lateness();
 }

@@ -382,7 +382,6 @@ Duration Membership::get_absence_timeout() const {
 
 // A second epoch would cost more than a needless demotion in this one.
 std::set<NodeIndex> Membership::list_demoted_suspects() const {
-  if (!kDemotesSilentPrimaries) return {};
   return detector_.list_silent_nodes(context_.get_silence_timeout() / 2);
 }
 

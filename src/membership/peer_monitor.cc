@@ -112,7 +112,7 @@ std::optional<Duration> PeerMonitor::check_peer(NodeIndex peer, Watch& watch) {
   const Time now = context_.get_running_time();
   const Time observed_time = context_.tasks.get_observed_time();
   const Duration heartbeat = context_.get_heartbeat_interval();
-  const Duration interval = (watch.is_neighbor ? 1 : 2) * heartbeat;
+  const Duration interval = 2 * heartbeat;
   // A peer that is known to respond is pinged only to learn its epoch.
   if (now - std::max(watch.ping_time, watch.reply_time) >= interval ||
       now - watch.ping_time >= context_.get_call_timeout()) {

@@ -24,8 +24,8 @@ class PeerMonitor {
 
   // Must precede the first message to `peer` whose loss would stall the epoch.
   void watch_peer(NodeIndex peer);
-  // The same for a neighbor in the tree. Waves are more frequent than appends,
-  // so it is pinged after a shorter silence.
+  // The same for a neighbor in a tree, which sends a message for each wave. Its
+  // silence counts from the last one.
   void watch_neighbor(NodeIndex peer);
   // The same for a peer that others watch too. Only the link to it is this
   // node's concern, so it is pinged only after probe_links.

@@ -63,6 +63,11 @@ Parameters draw_parameters(std::uint32_t node_count, Random& random) {
   parameters.lp_count =
       parameters.node_count / 2 + random.draw_index(parameters.node_count + 1);
   parameters.settings = draw_settings(random);
+  // No task may outlast the silence timeout, which is half of the setting.
+  if (parameters.profile == Profile::kOverload) {
+    parameters.settings.set_failure_timeout(
+        2 * parameters.settings.failure_timeout());
+  }
   if (parameters.profile == Profile::kDrains) {
     parameters.settings = get_default_settings();
   } else if (!parameters.runs_scenarios && !parameters.exceeds_fault_model() &&

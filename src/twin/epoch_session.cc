@@ -53,9 +53,11 @@ void EpochSession::handle_directive(const pb::Directive& directive) {
   view.record_released_sources(directive,
                                recover_.recover().previous().epoch());
   state_.replicas.record_commit_time(directive.commit_time());
-  context_.backoff.record_commit(
-      directive.commit_time(),
-      directive.now() - get_configuration().settings().lateness());
+  const Duration backlog = directive.now() - directive.commit_time() -
+                           get_configuration().settings().lateness();
+  context_.backoff.record_wave(directive.commit_time(),
+                               wave.limiting_source().empty() ? backlog : 0,
+                               directive.task_duration());
   if (actions.activates_epoch) {
     state_.tree.record_activation();
     view.configuration = get_configuration();

@@ -32,6 +32,8 @@ Participant::Participant(const NodeContext& context, NodeState& state,
 }
 
 void Participant::tick() {
+  context_.backoff.record_tick(context_.get_running_time(),
+                               context_.clock.get_cpu_time());
   context_.backoff.set_objects_per_node(context_.model.object_lps.size() /
                                         context_.get_member_count());
   context_.messenger.set_silent_link_timeout(
@@ -39,7 +41,7 @@ void Participant::tick() {
   context_.messenger.get_routes().set_options(
       {.self = context_.get_index(),
        .node_count = context_.configured_node_count,
-       .live_timeout = context_.get_failure_timeout() / 2,
+       .live_timeout = context_.get_silence_timeout(),
        .transfer_timeout = context_.get_silent_link_timeout() / 3});
   if (epoch_) epoch_->tick();
   state_.connector.tick();
@@ -257,8 +259,9 @@ bool Participant::start_epoch(const pb::Directive& compressed) {
       context_.learn_address(member);
     }
   }
-  context_.backoff.start_epoch(directive.commit_time(),
-                               directive.now() - next.settings().lateness());
+  context_.backoff.start_epoch(
+      directive.commit_time(),
+      directive.now() - directive.commit_time() - next.settings().lateness());
   epoch_ = std::make_unique<EpochSession>(
       context_, state_, std::move(directive), compressed, statistics_);
   on_begun_();

@@ -189,6 +189,7 @@ void PrimaryRuntime::report_wave(const ParticipantMachine::Wave& wave,
   *report.mutable_flow() =
       admission_.create_flow_report(report.is_ingest_blocked());
   report.set_is_revocation_overdue(grants_.is_revocation_overdue());
+  report.set_task_duration(context_.backoff.get_task_duration());
   add_warnings(report);
   // The maximum keeps the reports in order.
   reported_time_ = std::max(reported_time_, gvt.minimum_time);

@@ -17,6 +17,8 @@ class GrantTest : public ClusterFixture {
     ClusterOptions options{.node_count = 13};
     options.settings.set_lateness(0);
     options.settings.set_segment_duration(kStep);
+    // A cut of a few steps must not demote a primary.
+    options.settings.set_failure_timeout(15 * kStep);
     ScriptedCluster& cluster = start_cluster(options);
     held_time_ = cluster.get_time() + kStep;
     granted_time_ = held_time_ + kStep;

@@ -35,7 +35,7 @@ class FailoverTest : public ClusterFixture {
   }
 };
 
-TEST_F(FailoverTest, TwoSilentNodesAddLessThanHalfASecondOfLag) {
+TEST_F(FailoverTest, TwoSilentNodesAddLessThan250MsOfLag) {
   // Leaves, replicas of one LP, a parent and its child, and the coordinator
   // with a child or with its successor.
   for (const std::vector<NodeIndex>& nodes :
@@ -45,18 +45,54 @@ TEST_F(FailoverTest, TwoSilentNodesAddLessThanHalfASecondOfLag) {
     start_cluster({.node_count = 14});
     const Duration healthy_lag = measure_max_lag(7, kSecond);
     isolate_nodes(nodes);
+    EXPECT_LT(measure_max_lag(7, 800 * kMillisecond),
+              healthy_lag + 250 * kMillisecond);
+    // The commit point still keeps that lag when the eviction adds its own.
     EXPECT_LT(measure_max_lag(7, 3 * kSecond),
-              healthy_lag + 500 * kMillisecond);
+              healthy_lag + 350 * kMillisecond);
     EXPECT_EQ(list_members(7, pb::Member::EVICTED), nodes);
     EXPECT_LT(measure_max_lag(7, kSecond), healthy_lag + 20 * kMillisecond);
   }
 }
 
+TEST_F(FailoverTest, AnyNumberOfSilentPrimariesIsReplacedInOneEpoch) {
+  ScriptedCluster& cluster = start_cluster({.node_count = 24});
+  const Duration healthy_lag = measure_max_lag(7, kSecond);
+  const std::uint64_t epoch = get_epoch();
+  const std::vector<NodeIndex> nodes = {5, 10, 11, 16, 20};
+  for (const NodeIndex node : nodes) cluster.get_machine(node).is_paused = true;
+  EXPECT_LT(measure_max_lag(7, 800 * kMillisecond),
+            healthy_lag + 250 * kMillisecond);
+  // Each epoch of one coordinator adds the number of voters.
+  EXPECT_EQ(get_epoch(), epoch + 5);
+  EXPECT_THAT(list_members(7, pb::Member::EVICTED), ::testing::IsEmpty());
+  EXPECT_LT(measure_max_lag(7, 3 * kSecond), healthy_lag + 250 * kMillisecond);
+  EXPECT_EQ(list_members(7, pb::Member::EVICTED), nodes);
+}
+
+TEST_F(FailoverTest, ADemotedNodeKeepsItsReplicasAndRegainsItsLps) {
+  ScriptedCluster& cluster = start_cluster({.node_count = 8});
+  const pb::Configuration& configuration =
+      cluster.get_service(7).get_configuration();
+  delay_node(5, 100 * kMillisecond);
+  EXPECT_EQ(get_primary(configuration, 5), 5);
+  delay_node(5, 300 * kMillisecond);
+  const std::uint64_t epoch = get_epoch();
+  cluster.run_for(55 * kSecond);
+  EXPECT_EQ(get_epoch(), epoch);
+  EXPECT_NE(get_primary(configuration, 5), 5);
+  EXPECT_TRUE(is_replica(configuration, 5, 5));
+  cluster.run_for(6 * kSecond);
+  EXPECT_EQ(get_primary(configuration, 5), 5);
+  EXPECT_EQ(read_status(7).eviction_count(), 0);
+}
+
 TEST_F(FailoverTest, AFailoverDoesNotCountAgainstLateness) {
   ScriptedCluster& cluster = start_cluster({.node_count = 8});
   isolate_nodes({5});
-  cluster.run_for(1200 * kMillisecond);
-  EXPECT_TRUE(write_reading(7, 5, -1200 * kMillisecond));
+  // `lateness` and most of the 150 ms that the failover takes.
+  cluster.run_for(1130 * kMillisecond);
+  EXPECT_TRUE(write_reading(7, 5, -1130 * kMillisecond));
 }
 
 TEST_F(FailoverTest, ANewCoordinatorCommitsThroughTheStoredWatermark) {

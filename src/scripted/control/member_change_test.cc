@@ -100,10 +100,17 @@ TEST_F(MemberChangeTest, TheRetryOfADrainDoesNotUndoALaterUndrain) {
 
 TEST_F(MemberChangeTest, OverlappingDrainsDoNotAddUpTheirStalls) {
   ScriptedCluster& cluster = start_cluster({.node_count = 12});
+  std::set<NodeIndex> pending_nodes;
   for (const bool is_drained : {true, false, true}) {
     for (NodeIndex node = 6; node < 12; ++node) {
-      cluster.get_service(0).set_drained(node, is_drained,
-                                         [](const absl::Status&) {});
+      // Concurrent commands for one node have no order.
+      while (!pending_nodes.insert(node).second)
+        EXPECT_LT(measure_stall(100 * kMillisecond), kMaxStall);
+      cluster.get_service(0).set_drained(
+          node, is_drained, [&pending_nodes, node](const absl::Status& status) {
+            EXPECT_TRUE(status.ok()) << status;
+            pending_nodes.erase(node);
+          });
       EXPECT_LT(measure_stall(100 * kMillisecond), kMaxStall);
       EXPECT_LT(cluster.get_time() -
                     cluster.get_service(0).get_statistics().commit_point,

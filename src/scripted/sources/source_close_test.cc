@@ -68,7 +68,7 @@ TEST_F(SourceCloseTest, AnEvictedNodeAcknowledgesNoWatermarkWithoutAHold) {
   IngestBatch batch{.source = "gateway", .watermark = cluster.get_time()};
   ASSERT_TRUE(write_batch(3, batch).ok());
   cluster.get_network().cut_links(3, {0, 1, 2, 4});
-  ASSERT_TRUE(cluster.run_until(kSecond, [&] {
+  ASSERT_TRUE(cluster.run_until(kEvictionTimeout + 100 * kMillisecond, [&] {
     return !is_participant(cluster.get_service(2).get_configuration(), 3);
   }));
   const Time eviction_time = cluster.get_time();
