@@ -35,7 +35,9 @@ class History:
         # The value and the original time of each resend, by its sensor's base name.
         self.resends: dict[Identity, tuple[Any, int]] = {}
         # The resends that end an instant with an older value than the sensor had.
-        self.superseding_resends: dict[tuple[str, int], Identity] = {}
+        # Each has its identity, and that of the reading with the newer value.
+        self.superseding_resends: dict[tuple[str, int], tuple[Identity, Identity]] = {}
+        newest_readings: dict[str, Identity] = {}
         newest_times: dict[str, int] = defaultdict(int)
         good_times: dict[str, int] = defaultdict(int)
         event_sensors: set[str] = set().union(*record.get_notes("event_sensors"))
@@ -67,9 +69,11 @@ class History:
             if original_time is not None and original_time < newest_times[sensor]:
                 # A state must be repeated after the resend; an event cannot be.
                 if not (is_ignored and sensor in event_sensors):
-                    self.superseding_resends[sensor, time] = identity
+                    newest = newest_readings[sensor]
+                    self.superseding_resends[sensor, time] = (identity, newest)
             elif sequence != _LOST_HOLD_SEQUENCE:
                 newest_times[sensor] = measured_time
+                newest_readings[sensor] = identity
                 self.superseding_resends.pop((sensor, time), None)
             if original_time is not None:
                 self.resends[sensor, time, sequence] = (value, original_time)

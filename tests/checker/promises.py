@@ -43,7 +43,7 @@ def check_record(directory: Path, checks_lag: bool = True) -> dict[str, Any]:
         "P2 late refusals": reading_checks.check_late_refusals(writes),
         "P2 history order": iter(history.errors),
         "P2 feed count": reading_checks.check_feed_count(record, writes, history),
-        "P2 resends": reading_checks.check_resends(record, writes, history),
+        "P2 resends": reading_checks.check_resends(record, writes, history, revisions),
         "P2 sensors": reading_checks.check_sensor_revisions(writes, revisions, reports),
         "P2 orders": (f"order={x} is lost" for x in record.get_notes("missing_order")),
         "P2 settings": check_settings_order(record),

@@ -161,9 +161,14 @@ def list_own_resends(writes: Writes, history: History) -> set[Identity]:
     }
 
 
-def check_resends(record: Record, writes: Writes, history: History) -> Iterator[str]:
-    for identity in history.superseding_resends.values():
-        yield f"resend {identity} supersedes a reading with a later original time"
+def check_resends(
+    record: Record, writes: Writes, history: History, revisions: Revisions
+) -> Iterator[str]:
+    for identity, newer in history.superseding_resends.values():
+        name, time, _ = identity
+        # A sensor that is removed, and added under another name, is another one.
+        if name == newer[0] or not revisions.was_removed(name, newer[1], time):
+            yield f"resend {identity} supersedes {newer} with a later original time"
     if not record.get_notes("feed"):
         (begin_time,) = record.get_notes("begin")
         for identity in history.resends.keys() - list_own_resends(writes, history):

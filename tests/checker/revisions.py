@@ -36,6 +36,12 @@ class Revisions:
         indices = self._list_indices(first_time, last_time)
         return all(name in self._revisions[index]["sensors"] for index in indices)
 
+    def was_removed(self, name: str, first_time: int, last_time: int) -> bool:
+        """Returns whether a revision of that interval lacks the sensor by any name."""
+        indices = self._list_indices(first_time, last_time)
+        names = (map(get_base_name, self._revisions[x]["sensors"]) for x in indices)
+        return any(get_base_name(name) not in base_names for base_names in names)
+
     def has_object(self, name: str, first_time: int, last_time: int) -> bool:
         """Returns whether every revision of that interval has the object."""
         indices = self._list_indices(first_time, last_time)
