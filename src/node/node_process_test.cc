@@ -37,7 +37,8 @@ class StoredVersionTest : public testing::Test {
     const fs::path database = config.nodes[0].get_database_directory();
     EXPECT_TRUE(Database::create_files(database / "log").ok());
     EXPECT_TRUE(Database::open(database / "log").value()->write(batch).ok());
-    std::string error(run_node(config, 0).message());
+    ProgramSwitch program_switch({"node"});
+    std::string error(run_node(config, 0, program_switch).message());
     EXPECT_TRUE(fs::exists(database));
     return error;
   }
