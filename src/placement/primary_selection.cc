@@ -148,7 +148,9 @@ bool select_primaries(const pb::Configuration& previous,
       const bool is_ready =
           selector.has_tail(lp, primary) &&
           (is_previous_complete || primary == former || !can_lead(former));
-      has_deferred_move |= !is_ready && !is_demoted;
+      // Any replica is as good a substitute for the home node as another.
+      has_deferred_move |= !is_ready && !is_demoted &&
+                           primary == next.lps(static_cast<int>(lp)).home();
       if (is_demoted || !is_ready) primary = former;
     }
     if (has_candidate ? can_lead(primary) : selector.is_eligible(lp, primary)) {

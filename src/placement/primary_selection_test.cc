@@ -34,6 +34,13 @@ TEST(PrimarySelectionTest, ANewMemberBecomesPrimaryOnlyAfterItsCopy) {
   }
 }
 
+TEST(PrimarySelectionTest, NoEpochFollowsToChangeTheSubstituteOfAHomeNode) {
+  pb::Configuration next = create_single_lp({1, 2, 3, 4, 5});
+  EXPECT_FALSE(
+      select_primaries(create_single_lp({2, 1, 0, 3, 4}), false, next));
+  EXPECT_EQ(get_primary(next, 0), 2);
+}
+
 TEST(PrimarySelectionTest, ARestartedPrimaryWaitsUnlessAllHaveRestarted) {
   const pb::Configuration previous = create_single_lp({0, 1, 2, 3, 4});
   for (const int restarted_count : {2, 5}) {
