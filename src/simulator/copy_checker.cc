@@ -185,6 +185,11 @@ void CopyChecker::check_deletions(const Disk& disk, const WriteBatch& batch) {
     if (&other != &disk) disks.push_back(&other);
     observe_disk(other);
   }
+  // Includes those of replaced machines, which may still be members.
+  std::vector<const Disk*> written_disks;
+  for (const auto& [other, key] : last_log_keys_) {
+    if (other != &disk) written_disks.push_back(other);
+  }
   for (const LpIndex lp : lps) {
     const InstantSet kept_tail = find_tail_instants(changed_disk, lp);
     InstantSet deleted =
@@ -192,8 +197,8 @@ void CopyChecker::check_deletions(const Disk& disk, const WriteBatch& batch) {
          find_sealed_instants(changed_disk, lp) - kept_tail) &
         create_interval(std::max(floor, kSimulationStart), commit_time);
     const auto check_copies = [&](int count, std::string_view description) {
-      const InstantSet scarce =
-          find_scarce_instants(deleted, lp, disks, count, count > 1);
+      const InstantSet scarce = find_scarce_instants(
+          deleted, lp, count > 1 ? written_disks : disks, count, count > 1);
       if (scarce.empty()) return;
       report_violation(Violation("P1: a node deleted {} of LP {} from {} to {}",
                                  description, lp,

@@ -90,7 +90,9 @@ json describe_cluster(const pb::ClusterStatus& status) {
   const pb::Configuration& configuration = status.configuration();
   json lps = json::array();
   for (const pb::LpPlacement& lp : configuration.lps()) {
-    lps.push_back({{"index", lps.size()}, {"replicas", lp.replicas()}});
+    lps.push_back({{"index", lps.size()},
+                   {"replicas", lp.replicas()},
+                   {"witnesses", lp.witnesses()}});
   }
   return {{"epoch", configuration.epoch()},
           {"coordinator", configuration.coordinator()},

@@ -19,13 +19,17 @@ def faulty_cluster(start_cluster):
     return FaultyCluster(cluster.directory, cluster.plant, node_count=10)
 
 
+def list_members(lp):
+    return lp["replicas"] + lp["witnesses"]
+
+
 def test_stops_and_names_lp_that_lost_all_copies(faulty_cluster):
     client = Client(faulty_cluster.endpoints)
     client.wait_for_commit(get_time() + SECOND)
     # The fewest control nodes, so that the register survives.
     lp = min(
         faulty_cluster.get_status()["lps"],
-        key=lambda lp: sum(node < CONTROL_NODE_COUNT for node in lp["replicas"]),
+        key=lambda lp: sum(node < CONTROL_NODE_COUNT for node in list_members(lp)),
     )
     sensors = client.get_json("/v1/sensors")["sensors"]
     sensor = next(
@@ -33,7 +37,7 @@ def test_stops_and_names_lp_that_lost_all_copies(faulty_cluster):
     )
     commit_point = client.get_commit_point()
 
-    with wipe_disks(faulty_cluster, lp["replicas"]):
+    with wipe_disks(faulty_cluster, list_members(lp)):
         loss_time = get_time()
 
     def is_loss_reported():
