@@ -10,7 +10,7 @@
  *
  * Time is not modeled, so any message or sync may take any time. A replica has
  * a prefix of its primary's batches: a running one has at least the durable
- * ones, and an old disk has any. recovery.pml continues from the result, that
+ * ones, and an old disk has any. term.pml continues from the result, that
  * every valid replica has the final history through the commit point.
  *
  * Each BROKEN_ macro removes one rule, and Spin must then find a violation.

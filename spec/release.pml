@@ -1,6 +1,6 @@
 /*
  * The release of the copies of one segment of one LP. It follows
- * src/replication/{history_maintainer,replica_server,tail_prefetcher}.cc and
+ * src/replication/{history_maintainer,tail_copier}.cc and
  * src/control/epoch_ends.cc.
  *
  * Epoch 1 has written the segment's history to the tails on the nodes 0, 1 and
@@ -9,7 +9,7 @@
  * committed segment, and copy the segment later.
  *
  * Time is not modeled, so a node may stay away, and a copy or a sync may take,
- * any time. Any node may restart, and two disks may be erased. recovery.pml
+ * any time. Any node may restart, and two disks may be erased. term.pml
  * shows that each epoch finds a valid tail, which is assumed here.
  *
  * Each BROKEN_ macro removes one rule, and Spin must then find a violation.

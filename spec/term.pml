@@ -1,6 +1,8 @@
 /*
- * NOT BUILT YET: the quorum log of one group, rules 2-6 of
- * journal/tail-tolerance-rules.md.
+ * The quorum log of one group, rules 2-6 of
+ * journal/tail-tolerance-rules.md. It follows
+ * src/replication/{log_recovery,quorum_log,replica_server}.cc, in which a term
+ * is an epoch.
  *
  * The log holds start records and one reading. The register is atomic, and a
  * grant is never revoked; firm_grant.pml checks revocations. A deposed primary
