@@ -205,6 +205,13 @@ TEST_F(ReplicaTest, RefusesAStartRecordForAnEarlierIncarnation) {
   EXPECT_TRUE(absl::IsAborted(sync_replica(6, 5)));
 }
 
+TEST_F(ReplicaTest, RefusesAStartRecordBeforeItsCommitPoint) {
+  commit_time_ += kSecond;
+  EXPECT_TRUE(sync_replica(6, 5).ok());
+  commit_time_ -= 1;
+  EXPECT_TRUE(absl::IsDataLoss(sync_replica(7, 6)));
+}
+
 TEST_F(ReplicaTest, AnEqualTailNeedsNoCopy) {
   EXPECT_TRUE(sync_replica(6, 5).ok());
   EXPECT_EQ(page_count_, 0);
