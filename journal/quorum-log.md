@@ -34,7 +34,18 @@ the most uncommitted readings has them all. The union is not needed, even for th
 
 ## CPU time
 
-MEASUREMENTS
+Five local nodes take 300,000 readings/s without a forecast, for 32 s after a warm-up of 28 s, beside a cluster of 7ffd00f under the same load. The machine has
+32 cores and ran other work, so only the ratio within a row counts. It includes all other changes since 7ffd00f. A node paces its syncs only if it
+uses a fifth of its *machine*, so the later rows make `get_nprocs` return 1, as on a one-core machine.
+
+| Build | Syncs | CPU share of a node | 7ffd00f | Ratio |
+|---|---|---|---|---|
+| First version | Not paced | 0.483; 0.463 | 0.336; 0.317 | 1.44; 1.46 |
+| Members log the received bytes, reuse the parsed message, and erase revoked entries in place | Paced | 0.404 | 0.300 | 1.35 |
+| Only delta bases are kept while decoding; revocations scan from their own time; LP lookups are batched | Paced | 0.426 | 0.331 | 1.29 |
+
+The profile is flat. Applying records takes 12% of a node's time for all five copies. Packing takes 5%, because five tails exceed their share of the default
+`memory_budget` where three did not. A wrong guess: decoding was expected to dominate, but system calls were over a third of the first increase.
 
 ## What the checks found
 
