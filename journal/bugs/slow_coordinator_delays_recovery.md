@@ -1,6 +1,7 @@
 # A coordinator on slow links and a paused voter delayed commit by about 12 s
 
-Script: `slow_node_delays_recovery`, which still shows a lag above 4 s.
+Script: `slow_node_delays_recovery`. The [demotion of silent nodes](../failure-detection.md) has since replaced the fix below. The script, which also counts
+the duration of its status requests, then showed 2.2 and 2.3 s on a busy server. `FailoverTest.ASlowAndAPausedControlNodeKeepTheLagBelow2Seconds` has replaced it.
 
 - **Found by** the fault simulator, and repeated on five processes with 200 ms of delay each way.
 - **Cause.** The slow coordinator needed over 4 s for its first recovery and 2 s to be found slow. It then ran the recovery that

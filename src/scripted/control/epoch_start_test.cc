@@ -78,6 +78,37 @@ TEST_F(EpochStartTest, AnInterruptedRequestIsAccepted) {
             Admission::kAccepted);
 }
 
+TEST_F(EpochStartTest, AWatermarkOfAnAbandonedEpochDoesNotCount) {
+  ScriptedCluster& cluster = get_cluster();
+  ASSERT_TRUE(
+      write_batch(2, {.source = "gateway", .watermark = cluster.get_time()}).ok());
+  const std::uint64_t epoch = get_epoch();
+  const IngestBatch batch{.source = "gateway",
+                          .watermark = cluster.get_time() + 100 * kMillisecond,
+                          .readings = {{cluster.get_time() + kMillisecond, 1}}};
+  // Node 2 replaces the primary of LP 1, and stores the reading.
+  set_quorum_stalled(kStalledLp, true);
+  cluster.get_machine(1).is_paused = true;
+  cluster.get_network().cut_links(1, {2});
+  cluster.run_for(200 * kMillisecond);
+  submit_batch(2, batch);
+  ASSERT_TRUE(cluster.run_until(50 * kMillisecond, [&] {
+    return cluster.get_service(4).get_statistics().unsealed_reading_count == 1;
+  }));
+  cluster.run_for(20 * kMillisecond);
+  ASSERT_EQ(get_epoch(), epoch);
+
+  // The next epoch continues the log of node 1, which lacks it.
+  cluster.get_machine(1).is_paused = false;
+  cluster.run_for(10 * kMillisecond);
+  cluster.stop_nodes({2});
+  cluster.run_for(300 * kMillisecond);
+  set_quorum_stalled(kStalledLp, false);
+  cluster.run_for(kSecond);
+  ASSERT_GT(get_epoch(), epoch);
+  EXPECT_EQ(write_batch(0, batch).value().admissions.at(0), Admission::kAccepted);
+}
+
 TEST_F(EpochStartTest, OnlyAChangeOfMembersMakesStatusAwaitTheCopies) {
   start_stalled_epoch();
   EXPECT_EQ(read_status(0).missing_segment_count(), 0);

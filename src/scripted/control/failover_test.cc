@@ -87,6 +87,17 @@ TEST_F(FailoverTest, ADemotedNodeKeepsItsReplicasAndRegainsItsLps) {
   EXPECT_EQ(read_status(7).eviction_count(), 0);
 }
 
+TEST_F(FailoverTest, ASlowAndAPausedControlNodeKeepTheLagBelow2Seconds) {
+  for (const NodeIndex slow_node : {0, 1}) {
+    SCOPED_TRACE(slow_node);
+    ScriptedCluster& cluster = start_cluster();
+    cluster.run_for(kSecond);
+    cluster.get_network().delay_messages(slow_node, 400);
+    cluster.get_machine(2).is_paused = true;
+    EXPECT_LT(measure_max_lag(3, 18 * kSecond), 2 * kSecond);
+  }
+}
+
 TEST_F(FailoverTest, AFailoverDoesNotCountAgainstLateness) {
   ScriptedCluster& cluster = start_cluster({.node_count = 8});
   isolate_nodes({5});

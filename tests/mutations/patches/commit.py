@@ -64,6 +64,12 @@ MUTATIONS = [
         "(MUTANT ? reads_.front().wave <= view_.confirmed_wave : ORIGINAL)",
     ),
     Mutation(
+        "count_watermark_before_activation",
+        "commit/tree_relay.cc",
+        "set_is_tentative(!is_activated_",
+        "ORIGINAL && !MUTANT",
+    ),
+    Mutation(
         "catch_up_before_delayed_writers",
         "commit/commit_driver.cc",
         "pacer_.get_limit(now)",
