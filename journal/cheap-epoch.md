@@ -61,3 +61,30 @@ We ran the end-to-end tests of what-ifs, orders, edits, queries, source deletion
 | The lag that writers without a hold get after an interruption | It was kept until `lateness` after the *last* epoch, and so accumulated. Each interruption's part now ends by itself. |
 | The order of line-protocol heartbeats | It was forgotten, and now belongs to the node. |
 | Connections in advance | They started 1 s after the last epoch, and so possibly never. A queue that has started now continues. |
+
+## Terms for each group
+
+The [rules](tail-tolerance-rules.md) give each group its own terms, so that a change of members or of the coordinator keeps the engines (rules 4, 6 and 14).
+That was **not built**: every change is a cheap epoch. In stage 1, a change of primaries restarts all engines anyway, so terms would be a second
+mechanism for the rarer changes, and would save only the CPU times above. Three of the seven holes that Spin found are in keeping an engine or reissuing a term.
+
+| Rule | As built |
+|---|---|
+| 4 | F is the commit point. The promises for a new ballot make the number unique before it is announced. |
+| 6 | A primary that stays keeps its log, but not its engine. Grants may precede the activation, and the coordinator holds them until then. |
+| 14 | A new coordinator starts an epoch, which voids all grants. |
+
+Stage 2 needs those terms, an engine for each group, and rules 7 to 9. The lag model shows what it would gain over a shorter timeout.
+Cells are the p99 in ms on the scaled noisy trace with failures, for one seed; the last row is that of the design, for three.
+
+| Design | 80 nodes | Epochs a second | 160 nodes | Epochs a second |
+|---|---|---|---|---|
+| Cheap epoch after 150 ms of silence | 328 | 0.6 | 376 | 1.0 |
+| After 100 ms | 297 | 1.1 | | |
+| After 75 ms | 280 | 1.7 | 362 | 3.1 |
+| After 50 ms | 286 | 3.3 | | |
+| Takeover after 50 ms | 249 | | | |
+
+So the cheap epoch cannot reach 250 ms on 80 noisy machines, and it scales worse, because each epoch waits for all primaries.
+For a takeover, `PrimaryRuntime` already runs before its term is activated, and `AdmissionDispatcher` carries requests from one runtime to the next.
+What remains is one runtime for each group, a fence for each log instead of each node, and the resets of `EventLinks`.

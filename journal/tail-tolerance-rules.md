@@ -1,6 +1,7 @@
 # Rules for tail tolerance, and their model checks
 
-**Status.** This protocol is designed and model-checked, but not built.
+**Status.** Stage 1 is built, with one term for all groups, which is the epoch. [The cheap epoch](cheap-epoch.md#terms-for-each-group) says
+how that changes rules 4, 6 and 14. Stage 2 is model-checked, but not built.
 
 **Problem.** An acknowledgement waits for all three replicas, a commit waits for every primary, and any fault restarts every LP.
 So the lag is that of the worst machine: a p99 of 822 ms on 80 noisy machines, against 230 to 265 on quiet ones.

@@ -81,7 +81,8 @@ TEST_F(EpochStartTest, AnInterruptedRequestIsAccepted) {
 TEST_F(EpochStartTest, AWatermarkOfAnAbandonedEpochDoesNotCount) {
   ScriptedCluster& cluster = get_cluster();
   ASSERT_TRUE(
-      write_batch(2, {.source = "gateway", .watermark = cluster.get_time()}).ok());
+      write_batch(2, {.source = "gateway", .watermark = cluster.get_time()})
+          .ok());
   const std::uint64_t epoch = get_epoch();
   const IngestBatch batch{.source = "gateway",
                           .watermark = cluster.get_time() + 100 * kMillisecond,
@@ -106,7 +107,8 @@ TEST_F(EpochStartTest, AWatermarkOfAnAbandonedEpochDoesNotCount) {
   set_quorum_stalled(kStalledLp, false);
   cluster.run_for(kSecond);
   ASSERT_GT(get_epoch(), epoch);
-  EXPECT_EQ(write_batch(0, batch).value().admissions.at(0), Admission::kAccepted);
+  EXPECT_EQ(write_batch(0, batch).value().admissions.at(0),
+            Admission::kAccepted);
 }
 
 TEST_F(EpochStartTest, OnlyAChangeOfMembersMakesStatusAwaitTheCopies) {
