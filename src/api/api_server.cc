@@ -50,6 +50,7 @@ struct Attachment {
     add_estimate_routes(context);
     add_event_routes(context);
     add_export_routes(context);
+    add_trend_routes(context);
     add_snapshot_routes(context);
     add_catalog_routes(context);
     add_kpi_routes(context);

@@ -28,6 +28,7 @@ void add_snapshot_routes(ApiContext& context);
 void add_static_routes(Router& router);
 void add_status_routes(ApiContext& context);
 void add_summary_routes(ApiContext& context);
+void add_trend_routes(ApiContext& context);
 
 // Far enough ahead that a change without a time is not late.
 inline constexpr Duration kDefaultChangeDelay = kSecond;

@@ -52,6 +52,23 @@ std::optional<Time> parse_in_cached_second(std::string_view text) {
   return last_second.time + fraction;
 }
 
+// Abseil lacks the unit "d", which may only come first, as in "1d12h".
+bool parse_duration_with_days(std::string_view text, absl::Duration& parsed) {
+  const std::size_t unit = text.find_first_not_of("+-.0123456789");
+  if (unit == std::string_view::npos || text[unit] != 'd')
+    return absl::ParseDuration(std::string(text), &parsed);
+  std::string with_hours(text);
+  with_hours[unit] = 'h';
+  absl::Duration hours;
+  if (!absl::ParseDuration(with_hours.substr(0, unit + 1), &hours) ||
+      !absl::ParseDuration(with_hours, &parsed)) {
+    return false;
+  }
+  // `parsed` already has one hour of each day.
+  parsed += 23 * hours;
+  return true;
+}
+
 }  // namespace
 
 std::string format_time(Time time) {
@@ -95,9 +112,9 @@ std::string format_duration(Duration duration) {
 absl::StatusOr<Duration> parse_duration(std::string_view text) {
   constexpr absl::Duration kLimit = absl::Hours(24 * 365 * 100);
   absl::Duration parsed;
-  if (!absl::ParseDuration(std::string(text), &parsed)) {
+  if (!parse_duration_with_days(text, parsed)) {
     return absl::InvalidArgumentError(fmt::format(
-        "\"{}\" is not a duration such as 250ms, 1.5s, 30m or 8h", text));
+        "\"{}\" is not a duration such as 250ms, 1.5s, 30m, 8h or 7d", text));
   }
   if (parsed < absl::ZeroDuration()) {
     return absl::InvalidArgumentError(

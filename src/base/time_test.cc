@@ -46,6 +46,14 @@ TEST(TimeTest, RefusesInvalidDurations) {
   EXPECT_THAT(parse_duration("inf").status().ToString(), HasSubstr("exceeds"));
 }
 
+TEST(TimeTest, ParsesDays) {
+  EXPECT_EQ(*parse_duration("7d"), 168 * kHour);
+  EXPECT_EQ(*parse_duration("0.5d"), 12 * kHour);
+  EXPECT_EQ(*parse_duration("1d2h30m"), 26 * kHour + 30 * kMinute);
+  for (const char* text : {"d", "1dd", "1d2", "1h1d", "1days", "-1d", "36501d"})
+    EXPECT_FALSE(parse_duration(text).ok()) << text;
+}
+
 TEST(TimeTest, ParsesWhatItFormats) {
   std::mt19937_64 random(1);
   for (int index = 0; index < 1000; ++index) {

@@ -107,10 +107,14 @@ class SegmentReader {
   Arena part_arena_;
 };
 
-void unpack_part_readings(const pb::Segment& part, Time from, Time to,
+void unpack_part_readings(const pb::Segment& part,
+                          const SegmentSelection& selection,
                           ReadingSet& readings) {
   for (const Reading& reading : unpack_readings(part.readings())) {
-    if (from < reading.time && reading.time <= to) readings.insert(reading);
+    if (selection.from < reading.time && reading.time <= selection.to &&
+        reading.sensor == selection.sensor.value_or(reading.sensor)) {
+      readings.insert(reading);
+    }
   }
 }
 
@@ -251,7 +255,7 @@ absl::StatusOr<Segment> decode_segment(std::string_view encoded,
                   .version = reader.get_last_part().version()};
   for (std::size_t index = 0; index < reader.get_part_count(); ++index) {
     TWINWARP_ASSIGN_OR_RETURN(const pb::Segment* part, reader.read_part(index));
-    unpack_part_readings(*part, kMinTime, kMaxTime, segment.readings);
+    unpack_part_readings(*part, {}, segment.readings);
     if (spill_storage != nullptr && index >= kMaxUnpackedPartCount &&
         reader.is_reading_part(index)) {
       std::size_t chunk_allowance = SIZE_MAX;
@@ -334,8 +338,7 @@ absl::StatusOr<bool> EncodedSegmentScan::scan_part(SegmentVisitor& visitor) {
   }
   TWINWARP_ASSIGN_OR_RETURN(const pb::Segment* part, reader.read_part(index));
   ReadingSet readings;
-  if (selection.has_readings)
-    unpack_part_readings(*part, selection.from, selection.to, readings);
+  if (selection.has_readings) unpack_part_readings(*part, selection, readings);
   std::vector<StateChange> changes = unpack_part_changes(*part, selection);
   if (!readings.empty())
     visitor.visit_readings({readings.begin(), readings.end()});

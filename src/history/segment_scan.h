@@ -31,14 +31,18 @@ struct SegmentSelection {
   Time compacted_time = kMinTime;
   // The changes and events through this time are not needed at all.
   Time skipped_time = kMinTime;
+  // If set, the readings of other sensors are not needed.
+  std::optional<SensorIndex> sensor;
 };
 
-inline SegmentSelection select_readings(Time from, Time to) {
+inline SegmentSelection select_readings(
+    Time from, Time to, std::optional<SensorIndex> sensor = std::nullopt) {
   return {.from = from,
           .to = to,
           .has_checkpoint = false,
           .changes = SegmentSelection::Changes::kNone,
-          .has_events = false};
+          .has_events = false,
+          .sensor = sensor};
 }
 
 // Receives the checkpoint of a segment, and then its entries in groups of

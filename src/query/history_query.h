@@ -37,7 +37,8 @@ struct HistoryQuery {
 // result can stand for consecutive ones, which are then omitted.
 using HistoryResult = std::vector<std::vector<std::string>>;
 
-// Computes a query's result for one segment. Each call runs on the protocol
+// Computes a query's result for one segment, or for consecutive ones with
+// HistoryFunction::maps_whole_spans. Each call runs on the protocol
 // thread, and should take less than a millisecond.
 class SegmentMapper {
  public:
@@ -59,6 +60,10 @@ struct MapArguments {
   LpIndex lp = 0;
   // Outlives the mapper.
   std::string_view argument;
+  // The fraction of the query's interval that the mapped segments cover.
+  // Mappers that limit their results to this share of a total bound an LP's
+  // result.
+  double share = 1;
 };
 
 using MapperFactory =
@@ -78,6 +83,9 @@ struct HistoryFunction {
   // The mapper only encodes the segment. A whole sealed one that is no span is
   // so returned as it is stored.
   bool returns_encoded_segment = false;
+  // One mapper and one result cover all queried segments of a stored span,
+  // which is so decoded once.
+  bool maps_whole_spans = false;
   // If set, it replaces the mapper for a segment of a stored span. It gets the
   // encoded span, and the number of later segments in that.
   std::function<std::string(std::string, std::uint64_t)> map_span;

@@ -164,6 +164,7 @@ void LocalEvaluation::scan_sealed_segment() {
         item_.arguments.to == context_.node.get_layout().get_end_time(id)) {
       return finish_item(item_.encoded_scan->take_encoded());
     }
+    if (function_.definition.maps_whole_spans) extend_item(id);
     create_mapper(*version);
     return post_step();
   }
@@ -172,6 +173,18 @@ void LocalEvaluation::scan_sealed_segment() {
   if (!has_parts.ok()) return load_segment();
   item_.is_scanned = !*has_parts;
   post_step();
+}
+
+void LocalEvaluation::extend_item(SegmentId span_end) {
+  // Consecutive positions of one LP are consecutive segments.
+  int last = index_;
+  while (last + 1 < assignment_.positions_size() &&
+         assignment_.positions(last + 1) == assignment_.positions(last) + 1 &&
+         assignment_.lps(last + 1) == span_end.lp &&
+         assignment_.segment_indexes(last + 1) <= span_end.index) {
+    ++last;
+  }
+  item_.segment_count = last + 1 - index_;
 }
 
 // The loader replaces a missing or damaged segment by another node's copy.
@@ -198,7 +211,21 @@ void LocalEvaluation::scan_decoded_part(const Segment& segment) {
 
 void LocalEvaluation::create_mapper(VersionIndex version) {
   item_.arguments.version = version;
-  item_.mapper = function_.definition.create_mapper(item_.arguments);
+  MapArguments arguments = item_.arguments;
+  if (item_.segment_count > 1) {
+    arguments.to =
+        std::min(header_.to(),
+                 context_.node.get_layout().get_end_time(
+                     {item_.id.lp, item_.id.index + item_.segment_count - 1}));
+  }
+  const Duration mapped_duration =
+      item_.segment_count * context_.node.get_settings().segment_duration();
+  if (const Duration length = header_.to() - header_.from();
+      mapped_duration < length) {
+    arguments.share =
+        static_cast<double>(mapped_duration) / static_cast<double>(length);
+  }
+  item_.mapper = function_.definition.create_mapper(arguments);
 }
 
 void LocalEvaluation::finish_item(absl::StatusOr<std::string> result) {
@@ -207,11 +234,12 @@ void LocalEvaluation::finish_item(absl::StatusOr<std::string> result) {
     context_.buffered_bytes += result->size() - cached.second.size();
     cached = {get_cache_key(), *result};
   }
+  const int item_count = result.ok() ? item_.segment_count : 1;
   pb::QueryPage page;
   if (result.ok()) {
     pb::QueryPage::Result& entry = *page.add_results();
     entry.set_position(assignment_.positions(index_));
-    entry.set_item_count(1);
+    entry.set_item_count(item_count);
     entry.set_value(*std::move(result));
   } else {
     pb::QueryPage::Failure& failure = *page.add_failures();
@@ -221,8 +249,8 @@ void LocalEvaluation::finish_item(absl::StatusOr<std::string> result) {
   }
   has_item_ = false;
   item_ = {};
-  ++index_;
-  job_->finish_item();
+  index_ += item_count;
+  for (int count = 0; count < item_count; ++count) job_->finish_item();
   if (is_complete()) job_.reset();
   // The copy outlives this object.
   std::function{on_item_}(std::move(page));

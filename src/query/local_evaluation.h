@@ -33,6 +33,8 @@ class LocalEvaluation {
   struct Item {
     SegmentId id;
     MapArguments arguments;
+    // Exceeds 1 if the mapper also covers the next items of the assignment.
+    int segment_count = 1;
     std::unique_ptr<SegmentMapper> mapper;
     bool is_scanned = false;
     bool is_loading = false;
@@ -51,6 +53,8 @@ class LocalEvaluation {
   void run_step();
   void scan_tail(const Replica& replica);
   void scan_sealed_segment();
+  // Adds the next items to the current one while they are in the same span.
+  void extend_item(SegmentId span_end);
   void load_segment();
   void scan_decoded_part(const Segment& segment);
   void create_mapper(VersionIndex version);

@@ -15,14 +15,15 @@ namespace {
 using nlohmann::json;
 
 constexpr Duration kDefaultHistoryLength = 10 * kMinute;
-// How much history one query reads, and how much one request reads.
-constexpr Duration kHistoryWindow = 2 * kMinute;
+// How much history the first query reads, and how much one request reads.
+constexpr Duration kFirstHistoryWindow = 2 * kMinute;
 constexpr Duration kMaxHistoryLength = 8 * kHour;
 constexpr std::uint64_t kDefaultChangeCount = 1000;
 constexpr std::uint64_t kMaxChangeCount = 10'000;
 constexpr std::size_t kMaxHistoryBytes = 16 << 20;
 // The protocol thread copies the result for one segment in one step.
-constexpr std::size_t kMaxSegmentChangeBytes = 1 << 20;
+constexpr double kMaxSegmentChangeBytes = 1 << 20;
+constexpr double kMaxWindowChangeBytes = 4 << 20;
 
 const std::string& get_state(const Snapshot& snapshot, ObjectIndex object) {
   return std::partition_point(
@@ -130,6 +131,8 @@ class ChangeMapper : public SegmentMapper, private SegmentVisitor {
                         .has_events = false,
                         .compacted_time = arguments.from}),
         object_(decode_record<ObjectIndex>(arguments.argument)),
+        max_bytes_(static_cast<std::size_t>(std::min(
+            kMaxSegmentChangeBytes, arguments.share * kMaxWindowChangeBytes))),
         from_(arguments.from) {
     // The state at a switch time is the last of the earlier version.
     if (find_version(genesis, from_) != arguments.version) ++from_;
@@ -156,7 +159,7 @@ class ChangeMapper : public SegmentMapper, private SegmentVisitor {
         continue;
       }
       changes_ += encode_change(change.time, change.state.bytes);
-      if (changes_.size() >= kMaxSegmentChangeBytes) {
+      if (changes_.size() >= max_bytes_) {
         complete_time_ = change.time;
         truncate_selection(complete_time_);
       }
@@ -168,6 +171,7 @@ class ChangeMapper : public SegmentMapper, private SegmentVisitor {
   }
 
   const ObjectIndex object_;
+  const std::size_t max_bytes_;
   Time from_;
   Time complete_time_ = kMaxTime;
   std::string initial_state_;
@@ -202,7 +206,7 @@ struct HistoryReader : std::enable_shared_from_this<HistoryReader> {
         !list_switch_times(context.service.get_genesis(), interval.from,
                            interval.from + 1)
              .empty();
-    read_window(begins_at_switch ? 0 : kHistoryWindow);
+    read_window(begins_at_switch ? 0 : kFirstHistoryWindow);
     return absl::OkStatus();
   }
 
@@ -287,8 +291,9 @@ struct HistoryReader : std::enable_shared_from_this<HistoryReader> {
     if (!is_full && read_through < interval.to &&
         read_through - interval.from < kMaxHistoryLength) {
       // A truncated window would waste the results of its later segments.
-      return read_window(std::clamp(2 * (read_through - window_start_time),
-                                    kSecond, kHistoryWindow));
+      return read_window(
+          std::min(std::max(2 * (read_through - window_start_time), kSecond),
+                   interval.from + kMaxHistoryLength - read_through));
     }
     context.query_worker.respond_from_worker(
         responder, [self = shared_from_this()] {
@@ -353,10 +358,12 @@ void add_object_routes(ApiContext& context) {
         describe_object(plant, object, get_state(snapshot, object), {}));
   };
   context.service.register_history_function(
-      "object_changes", {[&context](const MapArguments& arguments) {
-        return std::make_unique<ChangeMapper>(context.service.get_genesis(),
-                                              arguments);
-      }});
+      "object_changes", {.create_mapper =
+                             [&context](const MapArguments& arguments) {
+                               return std::make_unique<ChangeMapper>(
+                                   context.service.get_genesis(), arguments);
+                             },
+                         .maps_whole_spans = true});
 
   context.router.add_route({.method = "GET",
                             .pattern = "/v1/objects/{name}",

@@ -26,18 +26,10 @@ std::string format_lines(const plant::PlantDefinition& plant,
   std::string lines;
   lines.reserve(readings.size() * kTypicalLineBytes);
   for (const Reading& reading : readings) {
-    const std::string name =
-        plant::get_sensor_name(plant, reading.sensor, reading.time);
-    if (!selection.sensor_name.empty() && name != selection.sensor_name)
-      continue;
-    if (!selection.object_name.empty() &&
-        plant.find_object(selection.object_name,
-                          plant.find_revision(reading.time)) !=
-            plant::get_sensor_object(plant, reading.sensor)) {
-      continue;
-    }
+    if (!selection.matches_names(plant, reading)) continue;
     lines += R"({"sensor":)";
-    append_json_string(lines, name);
+    append_json_string(
+        lines, plant::get_sensor_name(plant, reading.sensor, reading.time));
     lines += R"(,"time":")";
     lines += format_time(reading.time);
     lines += R"(","value":)";
@@ -62,13 +54,30 @@ bool ReadingFilter::matches_reading(const plant::PlantDefinition& plant,
           plant::get_sensor_object(plant, reading.sensor) == object);
 }
 
+bool ExportSelection::matches_names(const plant::PlantDefinition& plant,
+                                    const Reading& reading) const {
+  return (sensor_name.empty() ||
+          plant::get_sensor_name(plant, reading.sensor, reading.time) ==
+              sensor_name) &&
+         (object_name.empty() ||
+          plant.find_object(object_name, plant.find_revision(reading.time)) ==
+              plant::get_sensor_object(plant, reading.sensor));
+}
+
 absl::StatusOr<ExportSelection> parse_export_selection(
     const ApiContext& context, const HttpRequest& request, Interval interval) {
+  return select_exported_readings(context, request.find_query("sensor"),
+                                  request.find_query("object"), interval);
+}
+
+absl::StatusOr<ExportSelection> select_exported_readings(
+    const ApiContext& context, std::optional<std::string_view> sensor_name,
+    std::optional<std::string_view> object_name, Interval interval) {
   const PartitionedModel& model = context.service.get_model();
   ExportSelection selection;
   ReadingFilter& filter = selection.filter;
   const auto plant = context.get_plant();
-  if (const auto name = request.find_query("object")) {
+  if (const auto name = object_name) {
     TWINWARP_ASSIGN_OR_RETURN(filter.object,
                               resolve_object(context, *name, interval));
     std::set<LpIndex> lps;
@@ -82,7 +91,7 @@ absl::StatusOr<ExportSelection> parse_export_selection(
     if (filter.object == ReadingFilter::kAny) selection.object_name = *name;
     selection.lps.assign(lps.begin(), lps.end());
   }
-  if (const auto name = request.find_query("sensor")) {
+  if (const auto name = sensor_name) {
     std::set<SensorIndex> sensors;
     std::set<LpIndex> lps;
     for (std::uint32_t revision = plant->find_revision(interval.from);

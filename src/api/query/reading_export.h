@@ -4,7 +4,9 @@
 #include <functional>
 #include <limits>
 #include <memory>
+#include <optional>
 #include <string>
+#include <string_view>
 #include <utility>
 #include <vector>
 
@@ -28,6 +30,11 @@ struct ReadingFilter {
 };
 
 struct ExportSelection {
+  // For a reading that matches `filter`: whether its sensor and its object had
+  // the selected names at its time.
+  bool matches_names(const plant::PlantDefinition& plant,
+                     const Reading& reading) const;
+
   std::vector<LpIndex> lps;
   ReadingFilter filter;
   // Each is set if that name has belonged to several sensors or objects.
@@ -38,6 +45,10 @@ struct ExportSelection {
 // From the query parameters "sensor" and "object".
 absl::StatusOr<ExportSelection> parse_export_selection(
     const ApiContext& context, const HttpRequest& request, Interval interval);
+
+absl::StatusOr<ExportSelection> select_exported_readings(
+    const ApiContext& context, std::optional<std::string_view> sensor_name,
+    std::optional<std::string_view> object_name, Interval interval);
 
 // Streams readings as JSON Lines, holding one window of them at a time.
 class ReadingExport : public std::enable_shared_from_this<ReadingExport> {

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <cstdint>
+#include <limits>
+#include <string>
+#include <vector>
+
+#include "api/query/plant_query.h"
+
+namespace twinwarp {
+
+// Aggregates the readings of one sensor in the steps of an interval.
+class Trend {
+ public:
+  // Refuses a `step` that gives too many points. Requires: step > 0.
+  static absl::StatusOr<Trend> create_trend(Interval interval, Duration step);
+
+  // Requires: `reading` is in the interval, and follows the earlier ones.
+  void add_reading(const Reading& reading);
+  // Returns the body of GET /v1/sensors/NAME/trend.
+  std::string format_json() const;
+
+ private:
+  struct Point {
+    std::uint64_t count = 0;
+    // The three aggregates omit strings.
+    std::uint64_t number_count = 0;
+    double min = std::numeric_limits<double>::infinity();
+    double max = -std::numeric_limits<double>::infinity();
+    // The sum of doubles cannot overflow this type.
+    long double sum = 0;
+    Value last = Value::from_bad_quality();
+  };
+
+  Trend(Interval interval, Duration step, std::size_t point_count)
+      : interval_(interval), step_(step), points_(point_count) {}
+
+  Interval interval_;
+  Duration step_;
+  std::vector<Point> points_;
+  Time last_good_time_ = kMinTime;
+  // From a reading with bad quality to the next good one. Those that are less
+  // than a step apart are merged, which bounds their number.
+  std::vector<Interval> unobserved_;
+  bool is_unobserved_ = false;
+};
+
+}  // namespace twinwarp
