@@ -17,8 +17,8 @@ namespace {
 constexpr LpIndex kDurabilityLpCount = 3;
 constexpr Duration kStep = 100 * kMillisecond;
 
-// A node with only its replicas, whose LP i has the one object i. Time stands
-// still, so no log is truncated and no call times out.
+// A node with only its replicas, whose LP i has the one object i. Unless a test
+// advances `now`, no log is truncated and no call times out.
 struct ReplicaNode : Clock, Network {
   explicit ReplicaNode(NodeIndex index,
                        decltype(MemoryStorage::entries) disk = {})
@@ -51,7 +51,7 @@ struct ReplicaNode : Clock, Network {
   }
 
   Time get_wall_time() const override { return 0; }
-  Time get_monotonic_time() const override { return 0; }
+  Time get_monotonic_time() const override { return now; }
   void send_message(NodeIndex, Lane, std::string) override {}
   void set_address(NodeIndex, const std::string&) override {}
   void reset_link(NodeIndex) override {}
@@ -87,6 +87,7 @@ struct ReplicaNode : Clock, Network {
            encode_segment(replica->tail, kMaxTime);
   }
 
+  Time now = 0;
   pb::Genesis genesis;
   PartitionedModel model{.object_lps = {0, 1, 2},
                          .lp_count = kDurabilityLpCount};
@@ -183,6 +184,19 @@ TEST_F(ReplicaDurabilityTest, UncommittedReadingsDoNotPreventTruncation) {
   run_steps(600);
 
   EXPECT_GT(node.replicas->find_replica(0)->base_sequence, 300);
+}
+
+TEST_F(ReplicaDurabilityTest, ATailWithoutRecordsDoesNotPreventTruncation) {
+  for (int step = 0; step < 10'000; ++step) {
+    node.now += kMillisecond;
+    seal_in_steps(step % 10 == 0 ? 1 : 0);
+    node.replicas->log_idle_tail();
+    node.sync_log();
+  }
+
+  EXPECT_FALSE(node.storage.entries.contains(encode_key('l', {0})));
+  const ReplicaNode restarted(1, node.storage.entries);
+  EXPECT_EQ(restarted.describe_replica(1), node.describe_replica(1));
 }
 
 TEST_F(ReplicaDurabilityTest, ChangesCountUpToTheShareOfTheTails) {

@@ -128,13 +128,11 @@ absl::StatusOr<pb::TailReply> ReplicaServer::read_page(
       return absl::NotFoundError("the snapshot of the tail has expired");
     const Replica* replica = replicas_.find_replica(request.lp());
     if (replica == nullptr) return get_epoch_error(request.target().epoch());
-    served =
-        served_tails_
-            .try_emplace(
-                request.copy_id(),
-                TailSnapshot(replica->tail, replica->spans,
-                             replica->describe_state(request.lp()), request))
-            .first;
+    TailSnapshot snapshot(replica->tail, replica->spans,
+                          replica->describe_state(request.lp()), request);
+    served = served_tails_
+                 .emplace(request.copy_id(), ServedTail{std::move(snapshot)})
+                 .first;
     schedule_expiry(request.copy_id());
   }
   served->second.use_time = context_.node.get_running_time();

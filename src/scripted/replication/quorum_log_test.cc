@@ -147,6 +147,34 @@ TEST_F(QuorumLogTest, AReturningNodeCopiesOnlyWhatItHasMissed) {
   EXPECT_LT(count_log_bytes(), initial_bytes * 5 / 4);
 }
 
+TEST_F(QuorumLogTest, ALaggingBackupAnswersNoReadFromTentativeHistory) {
+  ScriptedCluster& cluster = start_ten_nodes();
+  const Time time = read_commit_point(0).value() + 100 * kMillisecond;
+  cluster.get_network().cut_lane(kLp, 6, Lane::kLive);
+  ASSERT_EQ(
+      write_batch(kLp, {.readings = {{time, kLp}}}).value().admissions.at(0),
+      Admission::kAccepted);
+  cluster.run_for(150 * kMillisecond);
+  ASSERT_GE(read_commit_point(0).value(), time);
+  ASSERT_EQ(count_tail_readings(6), 0);
+
+  // Node 6 is asked after the primary.
+  const auto future =
+      start_future<HistoryResult>([&](Callback<HistoryResult> done) {
+        cluster.stop_nodes({kLp});
+        cluster.get_service(0).query_history({.function = "readings",
+                                              .from = kStartTime,
+                                              .to = time,
+                                              .lps = {kLp}},
+                                             std::move(done));
+      });
+
+  EXPECT_EQ(
+      decode_records<Reading>(cluster.wait_for_result(future).value().at(0))
+          .size(),
+      1);
+}
+
 TEST_F(QuorumLogTest, WitnessesStoreNoSegmentThatTheReplicasHave) {
   ScriptedCluster& cluster = start_ten_nodes();
   ASSERT_TRUE(write_reading(0, kLp));
