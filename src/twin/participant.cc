@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/compression.h"
+#include "placement/placement.h"
 #include "sources/hold_registrar.h"
 
 namespace twinwarp {

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "flow/flow_controller.h"
+#include "placement/placement.h"
 #include "replication/disk_health.h"
 
 namespace twinwarp {
