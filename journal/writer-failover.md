@@ -66,6 +66,12 @@ The cluster now replaces a silent primary after 150 ms, so a request must alread
 | How does a writer learn of new primaries? | Each response names the epoch, and the writer fetches the routing from that node. | Naming the primary, as rule 17 says: a batch may have several. Polling every 0.5 s after a failure, as before: it misses planned moves for 10 s. |
 | Other requests | They still wait 100 ms. | 25 ms for all: a new TLS connection can take that long, and its node would be avoided for 2 s. |
 
+**After a failover, commit waited for the writers.** A log of the limiting source showed one gateway's watermark standing for up to 180 ms after the new epoch had begun. A writer
+starts its next round only after the last verdict, and a refusal needs a commit and a write to the late archive. So while a round is overdue, each flush now also sends its watermark
+with a copy of every undecided reading, up to 4,000. Replacing the round by that request would never finish on a slow cluster. The Python writer still needs the second round.
+
+An attempt that has lost now runs to its end. Closing it cost a handshake for each gateway and epoch, and left a primary that had answered second avoided for 2 s.
+
 A hold is registered through both trees, and the first reply counts.
 
 ## Backing off did not prevent a collapse

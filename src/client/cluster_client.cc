@@ -64,7 +64,7 @@ class ClusterClient::HedgedRequest final : public PendingRequest {
         request_(std::move(request)),
         done_(std::move(done)),
         timer_(client.io_context_),
-        hedge_delay_(get_hedge_delay(client.options_.hedge_delay)),
+        hedge_delay_(client.get_hedge_delay(client.options_.hedge_delay)),
         transfer_delay_(std::ssize(request_.body) * kHedgeDelayPerByte) {
     // Only a cluster on loopback addresses has no TLS.
     if (request_.allows_compression &&
@@ -73,6 +73,12 @@ class ClusterClient::HedgedRequest final : public PendingRequest {
     }
   }
 
+  ~HedgedRequest() override { release_attempts(); }
+
+  // Lets the attempts that have lost run to their end. They then keep their
+  // connections, and show that their nodes respond again.
+  void keep_attempts() { keeps_attempts_ = true; }
+
   // If it is usable, `standby` gets the next attempt, and sooner than others.
   void start_attempt(Endpoint endpoint, std::optional<Endpoint> standby = {}) {
     // The oldest attempt is kept: on a slow cluster it finishes first.
@@ -80,30 +86,26 @@ class ClusterClient::HedgedRequest final : public PendingRequest {
       attempts_.erase(std::next(attempts_.begin()));
     }
     const auto attempt = attempts_.insert(
-        attempts_.end(),
-        {endpoint, client_.acquire_connection(endpoint), SteadyClock::now()});
+        attempts_.end(), {endpoint, client_.acquire_connection(endpoint),
+                          SteadyClock::now(), this});
     attempt->connection->send_request(
-        request_, [this, attempt](absl::StatusOr<ClientResponse> response) {
-          handle_response(attempt, std::move(response));
+        request_,
+        [&client = client_, attempt](absl::StatusOr<ClientResponse> response) {
+          if (attempt->owner == nullptr)
+            return client.finish_released_attempt(attempt, response);
+          attempt->owner->handle_response(attempt, std::move(response));
         });
     standby_ = standby;
-    schedule_attempt((standby ? get_hedge_delay(client_.options_.standby_delay)
-                              : hedge_delay_) +
+    schedule_attempt((standby ? client_.get_standby_delay() : hedge_delay_) +
                      transfer_delay_);
   }
 
  private:
-  struct Attempt {
-    Endpoint endpoint = 0;
-    std::unique_ptr<AsyncHttpClient> connection;
-    SteadyClock::time_point start_time;
-  };
-
-  Duration get_hedge_delay(Duration min_delay) const {
-    return std::max(min_delay, SteadyClock::now() < client_.overload_end_time_
-                                   ? kOverloadHedgeDelay
-                                   : std::min(4 * client_.smoothed_latency_,
-                                              kMaxHedgeDelay));
+  void release_attempts() {
+    if (!keeps_attempts_ || attempts_.empty()) return attempts_.clear();
+    for (Attempt& attempt : attempts_) attempt.owner = nullptr;
+    client_.released_attempts_.splice(client_.released_attempts_.end(),
+                                      attempts_);
   }
 
   // The cluster is overloaded, so another node would only add a hop.
@@ -176,7 +178,7 @@ class ClusterClient::HedgedRequest final : public PendingRequest {
     client_.smoothed_latency_ += (latency - client_.smoothed_latency_) / 64;
     client_.endpoints_[attempt.endpoint].ejected_until = {};
     client_.record_epoch(attempt.endpoint, response.ok() ? response->epoch : 0);
-    attempts_.clear();
+    release_attempts();
     timer_token_.reset();
     timer_.cancel();
     // The callback may destroy this object.
@@ -187,6 +189,7 @@ class ClusterClient::HedgedRequest final : public PendingRequest {
   ClientRequest request_;
   Callback<ClientResponse> done_;
   std::list<Attempt> attempts_;
+  bool keeps_attempts_ = false;
   std::optional<Endpoint> standby_;
   std::set<Endpoint> rejecting_endpoints_;
   boost::asio::steady_timer timer_;
@@ -254,9 +257,28 @@ std::unique_ptr<PendingRequest> ClusterClient::send_to_primary(
   const std::optional<Endpoint> standby = endpoints_[primary].standby;
   auto pending = std::make_unique<HedgedRequest>(*this, std::move(request),
                                                  std::move(done));
+  pending->keep_attempts();
   pending->start_attempt(
       is_usable(primary) ? primary : choose_endpoint(standby), standby);
   return pending;
+}
+
+void ClusterClient::finish_released_attempt(
+    std::list<Attempt>::iterator attempt,
+    const absl::StatusOr<ClientResponse>& response) {
+  if (response.ok()) {
+    if (!is_undecided(*response) && !is_rejection(response))
+      endpoints_[attempt->endpoint].ejected_until = {};
+    release_connection(attempt->endpoint, std::move(attempt->connection));
+  }
+  released_attempts_.erase(attempt);
+}
+
+Duration ClusterClient::get_hedge_delay(Duration min_delay) const {
+  return std::max(min_delay,
+                  SteadyClock::now() < overload_end_time_
+                      ? kOverloadHedgeDelay
+                      : std::min(4 * smoothed_latency_, kMaxHedgeDelay));
 }
 
 ClusterClient::Endpoint ClusterClient::add_endpoint(const std::string& url) {

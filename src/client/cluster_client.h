@@ -5,6 +5,7 @@
 #include <boost/asio/steady_timer.hpp>
 #include <chrono>
 #include <cstdint>
+#include <list>
 #include <memory>
 #include <optional>
 #include <random>
@@ -80,9 +81,15 @@ class ClusterClient {
   [[nodiscard]] std::unique_ptr<PendingRequest> send_until_decided(
       Endpoint endpoint, ClientRequest request, Callback<ClientResponse> done);
 
-  // Likewise, but the second node is the standby of `primary`.
+  // Likewise, but the second node is the standby of `primary`, and attempts in
+  // progress outlive the request.
   [[nodiscard]] std::unique_ptr<PendingRequest> send_to_primary(
       Endpoint primary, ClientRequest request, Callback<ClientResponse> done);
+
+  // A request to a primary is overdue after this long.
+  Duration get_standby_delay() const {
+    return get_hedge_delay(options_.standby_delay);
+  }
 
   // The number of attempts after the first, over all requests.
   std::uint64_t get_retry_count() const { return retry_count_; }
@@ -92,6 +99,14 @@ class ClusterClient {
  private:
   class HedgedRequest;
   using SteadyClock = std::chrono::steady_clock;
+
+  struct Attempt {
+    Endpoint endpoint = 0;
+    std::unique_ptr<AsyncHttpClient> connection;
+    SteadyClock::time_point start_time;
+    // Null once its request has ended.
+    HedgedRequest* owner = nullptr;
+  };
 
   struct IdleConnection {
     std::unique_ptr<AsyncHttpClient> connection;
@@ -108,12 +123,16 @@ class ClusterClient {
     std::vector<IdleConnection> idle_connections;
   };
 
+  // Returns `min_delay`, or more if the cluster is slow or overloaded.
+  Duration get_hedge_delay(Duration min_delay) const;
   Endpoint add_endpoint(const std::string& url);
   bool is_usable(Endpoint endpoint) const;
   void eject_endpoint(Endpoint endpoint, Duration duration);
   std::unique_ptr<AsyncHttpClient> acquire_connection(Endpoint endpoint);
   void release_connection(Endpoint endpoint,
                           std::unique_ptr<AsyncHttpClient> connection);
+  void finish_released_attempt(std::list<Attempt>::iterator attempt,
+                               const absl::StatusOr<ClientResponse>& response);
   void handle_maintenance_tick();
   // `endpoint` has sent `epoch` in a response.
   void record_epoch(Endpoint endpoint, std::uint64_t epoch);
@@ -124,6 +143,7 @@ class ClusterClient {
   ClusterClientOptions options_;
   std::vector<EndpointState> endpoints_;
   absl::flat_hash_map<std::string, Endpoint> endpoints_by_url_;
+  std::list<Attempt> released_attempts_;
   SensorLps sensor_lps_;
   std::vector<Endpoint> lp_primaries_;
   std::uint64_t routing_epoch_ = 0;

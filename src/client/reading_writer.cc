@@ -55,7 +55,27 @@ void ReadingWriter::add_reading(OutgoingReading reading) {
 void ReadingWriter::flush_readings(std::optional<Time> watermark) {
   if (watermark) watermark_ = watermark;
   is_flush_due_ |= watermark.has_value() || !buffer_.empty();
-  if (is_round_due() && undecided_request_count_ == 0) start_round();
+  if (!is_round_due()) return;
+  undecided_request_count_ == 0 ? start_round() : send_watermark_ahead();
+}
+
+void ReadingWriter::send_watermark_ahead() {
+  const auto now = std::chrono::steady_clock::now();
+  std::size_t reading_count = buffer_.size();
+  for (const Request& request : requests_)
+    reading_count += request.readings.size();
+  if (watermark_ <= sent_watermark_ || reading_count > kFirstRoundSize ||
+      (now - last_send_time_).count() < client_.get_standby_delay()) {
+    return;
+  }
+  last_send_time_ = now;
+  std::vector<OutgoingReading> readings;
+  for (const Request& request : requests_)
+    std::ranges::copy(request.readings, std::back_inserter(readings));
+  std::ranges::copy(buffer_, std::back_inserter(readings));
+  watermark_request_ = client_.send_to_primary(
+      last_endpoint_, create_message(readings, watermark_),
+      [](const absl::StatusOr<ClientResponse>&) {});
 }
 
 void ReadingWriter::wait_until_idle(StatusCallback done) {
@@ -93,6 +113,7 @@ void ReadingWriter::start_round() {
   is_flush_due_ = !buffer_.empty() || watermark != watermark_;
 
   undecided_request_count_ = requests_.size();
+  last_send_time_ = std::chrono::steady_clock::now();
   last_endpoint_ = requests_.front().endpoint;
   for (Request& request : requests_) {
     send_request(request, std::exchange(watermark, std::nullopt));
@@ -177,27 +198,32 @@ void ReadingWriter::partition_by_primary(
   }
 }
 
-void ReadingWriter::send_request(Request& request,
-                                 std::optional<Time> watermark) {
+ClientRequest ReadingWriter::create_message(
+    std::span<const OutgoingReading> readings,
+    std::optional<Time> watermark) const {
   ClientRequest message{
       .method = "POST",
       .target = "/v1/readings",
-      .body = encode_batch(source_, watermark, resends_late_states_,
-                           request.readings),
+      .body = encode_batch(source_, watermark, resends_late_states_, readings),
       .allows_compression = true};
   if (watermark_) {
     // The commit point may wait for the watermark, however new the readings
     // are.
     Time oldest_time =
         watermark ? decided_watermark_.value_or(*watermark) : kMaxTime;
-    for (const OutgoingReading& entry : request.readings) {
+    for (const OutgoingReading& entry : readings) {
       oldest_time = std::min(oldest_time, entry.reading.time);
     }
     message.headers = {{"Twinwarp-Source", encode_url_component(source_)},
                        {"Twinwarp-Oldest-Time", std::to_string(oldest_time)}};
   }
+  return message;
+}
+
+void ReadingWriter::send_request(Request& request,
+                                 std::optional<Time> watermark) {
   request.pending = client_.send_to_primary(
-      request.endpoint, std::move(message),
+      request.endpoint, create_message(request.readings, watermark),
       [this, &request, start_time = std::chrono::steady_clock::now()](
           const absl::StatusOr<ClientResponse>& response) {
         const auto latency = std::chrono::steady_clock::now() - start_time;
@@ -220,6 +246,7 @@ void ReadingWriter::adapt_round_size() {
 
 void ReadingWriter::finish_round() {
   if (status_.ok()) decided_watermark_ = sent_watermark_;
+  watermark_request_.reset();
   adapt_round_size();
   if (is_round_due()) return start_round();
   if (!is_idle()) return;

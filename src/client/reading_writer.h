@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <cstdint>
 #include <deque>
 #include <functional>
@@ -116,10 +117,15 @@ class ReadingWriter {
     return (is_flush_due_ || is_retry_due()) && status_.ok();
   }
   void start_round();
+  // While a round is overdue, sends the newest watermark with a copy of every
+  // undecided reading. The rounds still get the verdicts.
+  void send_watermark_ahead();
   // Returns the highest watermark that the round's first request may carry.
   Time find_watermark_limit() const;
   std::vector<OutgoingReading> take_oldest_readings();
   void partition_by_primary(std::vector<OutgoingReading> readings);
+  ClientRequest create_message(std::span<const OutgoingReading> readings,
+                               std::optional<Time> watermark) const;
   void send_request(Request& request, std::optional<Time> watermark);
   absl::Status handle_response(const Request& request,
                                const ClientResponse& response,
@@ -152,7 +158,10 @@ class ReadingWriter {
   std::optional<Time> decided_watermark_;
   // Starts small, since all writers may begin with a backlog at once.
   std::size_t round_size_ = kFirstRoundSize;
+  std::chrono::steady_clock::time_point last_send_time_;
   Duration round_latency_ = 0;
+  // That of send_watermark_ahead, until the end of the round.
+  std::unique_ptr<PendingRequest> watermark_request_;
   bool is_flush_due_ = false;
   std::vector<Request> requests_;
   std::size_t undecided_request_count_ = 0;

@@ -120,6 +120,8 @@ class ReadingWriterTest : public testing::Test {
     if (status != 200) return ClientResponse{status, "", retry_after};
     EXPECT_EQ(request["Twinwarp-Source"], "test");
     const json body = json::parse(request.body());
+    if (body.value("watermark", kMaxTime) < min_answered_watermark)
+      return std::nullopt;
     for (const json& reading : body["readings"]) {
       EXPECT_LE(std::stoll(std::string(request["Twinwarp-Oldest-Time"])),
                 reading["time"].get<Time>());
@@ -163,6 +165,7 @@ class ReadingWriterTest : public testing::Test {
   json placement = {
       {"epoch", 2}, {"lp_primaries", {0, 1}}, {"lp_standbys", {1, 0}}};
   Duration retry_after = 0;
+  Time min_answered_watermark = kMinTime;
   std::mt19937 random{1};
   std::set<Time> undelivered_times;
   Time watermark = 0;
@@ -215,6 +218,24 @@ TEST_F(ReadingWriterTest, TheStandbyReplacesAnUnresponsivePrimary) {
 
   EXPECT_EQ(asked_nodes, (std::vector{1, 5}));
   writer.reset();
+}
+
+TEST_F(ReadingWriterTest, AnOverdueRoundDoesNotDelayTheNextWatermark) {
+  const auto flush_reading = [this](Time time) {
+    undelivered_times.insert(time);
+    writer->add_reading({{.sensor = "s1", .time = time}});
+    writer->flush_readings(time);
+  };
+  min_answered_watermark = 2;
+  choose_status = [](int /*node*/) { return 200; };
+  flush_reading(1);
+  while (client->get_retry_count() == 0) io_context.run_one();
+
+  flush_reading(2);
+  while (watermark < 2) io_context.run_one();
+
+  EXPECT_THAT(undelivered_times, testing::IsEmpty());
+  EXPECT_EQ(decided_count, 0);
 }
 
 TEST_F(ReadingWriterTest, WatermarkNeverPassesAnUndeliveredReading) {
