@@ -14,5 +14,5 @@ if(TWINWARP_BUILD_TESTS)
   add_executable(time_warp_benchmark EXCLUDE_FROM_ALL
     run/time_warp_benchmark_main.cc)
   target_link_libraries(time_warp_benchmark PRIVATE
-    twinwarp_plant tcmalloc_minimal)
+    twinwarp_scenario tcmalloc_minimal)
 endif()

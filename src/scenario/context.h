@@ -70,6 +70,14 @@ struct ScenarioContext {
                                    128 << 20);
   }
 
+  // See pb::RunSpecification::max_group_size. A larger group would limit the
+  // speedup too much, or take too much of one node's memory.
+  std::size_t get_max_group_size() const {
+    return std::min(definition->objects.size(),
+                    memory_budget_bytes / kRunBytesPerObject) /
+           4;
+  }
+
   TwinService& twin;
   const Clock& clock;
   Executor& executor;

@@ -57,9 +57,7 @@ void add_carrier_couplings(const PlantDefinition& plant,
   }
 }
 
-}  // namespace
-
-Tiling create_plant_tiling(const PlantDefinition& plant) {
+std::vector<ObjectCoupling> list_couplings(const PlantDefinition& plant) {
   std::vector<ObjectCoupling> couplings;
   for (ObjectIndex index = 0; index < plant.objects.size(); ++index) {
     const ObjectDefinition& object = plant.objects[index];
@@ -76,8 +74,24 @@ Tiling create_plant_tiling(const PlantDefinition& plant) {
     }
   }
   add_carrier_couplings(plant, couplings);
-  return create_tiling(plant.objects.size(), std::move(couplings),
+  return couplings;
+}
+
+}  // namespace
+
+Tiling create_plant_tiling(const PlantDefinition& plant) {
+  return create_tiling(plant.objects.size(), list_couplings(plant),
                        compute_min_lookahead(plant), kMaxLookahead);
+}
+
+Tiling create_pool_tiling(const PlantDefinition& plant) {
+  std::vector<ObjectCoupling> couplings = list_couplings(plant);
+  for (ObjectCoupling& coupling : couplings) {
+    if (is_pool(plant.objects[coupling.second].type)) coupling.min_delay = 0;
+  }
+  const Duration lookahead = compute_min_lookahead(plant);
+  return create_tiling(plant.objects.size(), std::move(couplings), lookahead,
+                       lookahead);
 }
 
 }  // namespace twinwarp::plant

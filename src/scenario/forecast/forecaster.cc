@@ -234,6 +234,10 @@ void Forecaster::start_run(NodePool& pool, Sharing sharing,
   const auto range = pool.get_worker_range(next_->get_request());
   last_error_ = range.status();
   if (!range.ok()) return;
+  // With whole LPs, lines that share a fleet are slower on several nodes.
+  if (context_.run_costs.has_regrouped_runs() &&
+      estimate_run_duration(context_, horizon_) < kRefreshPeriod / 2)
+    max_worker_count = 1;
   const std::vector<NodeIndex> nodes = pool.allocate_nodes(
       *range,
       std::min({context_.definition->objects.size() / kObjectsPerWorker,

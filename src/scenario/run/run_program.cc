@@ -95,9 +95,16 @@ double RunInputs::get_progress(Time time) const {
          static_cast<double>(get_end_time() - start_time);
 }
 
-std::pair<Snapshot, std::vector<Reading>> RunProgram::load_start_state() {
-  Snapshot snapshot =
-      inputs->load_start_state(std::exchange(start_state, nullptr));
+std::pair<Snapshot, std::vector<Reading>> RunProgram::load_start_state(
+    const PartFilter& filter) {
+  const Fork fork = std::exchange(start_state, nullptr);
+  std::vector<Snapshot> parts;
+  for (std::size_t index = 0; index < fork->size(); ++index) {
+    Snapshot& part = parts.emplace_back(decompress_fork_part(fork, index));
+    if (inputs->migrate_fork) inputs->migrate_fork(part);
+    if (filter) filter(index, part);
+  }
+  Snapshot snapshot = merge_snapshots(std::move(parts));
   recorder->record_sample(snapshot);
   std::vector<Reading> readings = inputs->list_readings(snapshot);
   return {std::move(snapshot), std::move(readings)};

@@ -58,8 +58,12 @@ struct RunInputs {
 
 // What one worker simulates and records, on either engine.
 struct RunProgram {
+  // Called with each part of start_state and its index. It may remove objects.
+  using PartFilter = std::function<void(std::size_t, Snapshot&)>;
+
   // Records the first sample. Call it once, within an executor task.
-  std::pair<Snapshot, std::vector<Reading>> load_start_state();
+  std::pair<Snapshot, std::vector<Reading>> load_start_state(
+      const PartFilter& filter = nullptr);
 
   std::shared_ptr<const RunInputs> inputs;
   Fork start_state;

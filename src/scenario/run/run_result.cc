@@ -87,7 +87,12 @@ void merge_all_but_samples(const pb::RunResult& part, pb::RunResult& merged) {
                                 part.remote_event_count());
   merged.set_remote_anti_message_count(merged.remote_anti_message_count() +
                                        part.remote_anti_message_count());
-  merged.mutable_profile()->MergeFrom(part.profile());
+  pb::RunProfile profile = part.profile();
+  // Several workers may have objects of one LP.
+  for (auto& entry : *profile.mutable_lp_costs())
+    entry.second +=
+        (*merged.mutable_profile()->mutable_lp_costs())[entry.first];
+  merged.mutable_profile()->MergeFrom(profile);
   merged.mutable_values()->MergeFrom(part.values());
   merged.mutable_waits()->append(part.waits());
   for (int scope = 0; scope < part.final_contents_size(); ++scope)

@@ -4,9 +4,10 @@
 #include <cmath>
 #include <map>
 
-#include "plant/model/plant_tiling.h"
+#include "base/lifetime.h"
 #include "rpc/message_codec.h"
 #include "scenario/run/distributed_worker.h"
+#include "scenario/run/object_placement.h"
 
 namespace twinwarp {
 namespace {
@@ -15,9 +16,26 @@ namespace {
 constexpr Duration kMaxTimedEventDuration = 20 * kMicrosecond;
 
 struct PlantWorkerOptions {
-  // Its start state holds the LPs of worker `self`.
+  // Sets `placement` and `lps`.
+  void place_worker(const plant::PlantDefinition& definition,
+                    std::size_t max_group_size) {
+    placement = place_objects(definition, lp_workers, max_group_size);
+    std::vector<bool> has_object(lp_workers.size());
+    for (ObjectIndex object = 0; object < placement.owners.size(); ++object) {
+      if (placement.owners[object] == self)
+        has_object[definition.objects[object].lp] = true;
+    }
+    for (LpIndex lp = 0; lp < lp_workers.size(); ++lp) {
+      if (has_object[lp] || lp_workers[lp] == self) lps.push_back(lp);
+    }
+  }
+
+  // Its start state has a part for each of `lps`, or is a checkpoint.
   RunProgram program;
+  // The worker that counts the readings of each LP in its digest.
   std::vector<WorkerIndex> lp_workers;
+  ObjectPlacement placement;
+  std::vector<LpIndex> lps;
   WorkerIndex self = 0;
   NodeIndex node = 0;
   std::size_t memory_budget_bytes = 0;
@@ -30,19 +48,16 @@ class PlantWorker : public WorkerProgram {
       : options_(std::move(options)) {}
 
   std::unique_ptr<TimeWarpEngine> create_engine() override {
-    auto [snapshot, readings] = options_.program.load_start_state();
-    auto owners = std::make_shared<std::vector<WorkerIndex>>();
-    for (const plant::ObjectDefinition& object : get_definition().objects) {
-      owners->push_back(options_.lp_workers[object.lp]);
-    }
+    auto [snapshot, readings] = options_.program.load_start_state(
+        std::bind_front(&PlantWorker::remove_remote_objects, this));
+    auto owners = std::make_shared<std::vector<WorkerIndex>>(
+        std::move(options_.placement.owners));
     auto engine = std::make_unique<TimeWarpEngine>(
         options_.program.inputs->model, std::move(snapshot), std::move(owners),
         options_.self,
-        TimeWarpOptions{
-            .memory_budget_bytes = options_.memory_budget_bytes,
-            .snapshot_times = options_.program.inputs->sample_times,
-            .object_blocks =
-                plant::create_plant_tiling(get_definition()).object_tiles});
+        TimeWarpOptions{.memory_budget_bytes = options_.memory_budget_bytes,
+                        .snapshot_times = options_.program.inputs->sample_times,
+                        .object_blocks = std::move(options_.placement.blocks)});
     for (const Reading& reading : readings) engine->add_reading(reading);
     return engine;
   }
@@ -89,8 +104,21 @@ class PlantWorker : public WorkerProgram {
     return options_.program.inputs->model.get_definition();
   }
 
+  void remove_remote_objects(std::size_t part_index, Snapshot& part) const {
+    const auto is_remote = [this](ObjectIndex object) {
+      return options_.placement.owners[object] != options_.self;
+    };
+    std::erase_if(part.objects,
+                  [&](const auto& state) { return is_remote(state.object); });
+    std::erase_if(part.pending_events,
+                  [&](const auto& event) { return is_remote(event.receiver); });
+    if (options_.lp_workers[options_.lps[part_index]] != options_.self)
+      part.reading_digest = 0;
+  }
+
   pb::RunProfile create_profile() const {
     pb::RunProfile profile;
+    profile.set_is_regrouped(options_.placement.is_regrouped);
     pb::RunProfile::Worker& worker = *profile.add_workers();
     worker.set_node(options_.node);
     worker.set_busy_duration(timing_.busy_duration);
@@ -130,24 +158,28 @@ class TimeWarpRun : public RunDriver {
                 environment.self, environment.context.executor,
                 environment.context.clock, environment.send_message,
                 environment.done) {
-    PlantWorkerOptions options = {
-        .self = environment.self,
-        .node = environment.context.twin.get_node_index(),
-        .memory_budget_bytes =
-            environment.context.get_speculation_budget_bytes()};
+    const auto options = std::make_shared<PlantWorkerOptions>();
+    options->self = environment.self;
+    options->node = environment.context.twin.get_node_index();
+    options->memory_budget_bytes =
+        environment.context.get_speculation_budget_bytes();
     WorkerIndex worker = 0;
     for (const LpIndex lp_count : environment.specification.lp_counts()) {
-      options.lp_workers.insert(options.lp_workers.end(), lp_count, worker++);
+      options->lp_workers.insert(options->lp_workers.end(), lp_count, worker++);
     }
-    std::vector<LpIndex> lps;
-    for (LpIndex lp = 0; lp < options.lp_workers.size(); ++lp) {
-      if (options.lp_workers[lp] == options.self) lps.push_back(lp);
-    }
-    environment.load_program(
-        std::move(lps), [this, options](RunProgram program) mutable {
-          options.program = std::move(program);
-          worker_.start(std::make_shared<PlantWorker>(std::move(options)));
-        });
+    const auto start_worker = [this, options](RunProgram program) {
+      options->program = std::move(program);
+      worker_.start(std::make_shared<PlantWorker>(std::move(*options)));
+    };
+    environment.context.executor.submit_task(
+        {[options, inputs = environment.inputs,
+          max_size = environment.specification.max_group_size()] {
+           options->place_worker(inputs->model.get_definition(), max_size);
+         },
+         lifetime_.guard_callback(
+             [options, start_worker, load_program = environment.load_program] {
+               load_program(options->lps, start_worker);
+             })});
   }
 
   Time get_time() const override { return worker_.get_gvt(); }
@@ -162,6 +194,7 @@ class TimeWarpRun : public RunDriver {
 
  private:
   DistributedWorker worker_;
+  Lifetime lifetime_;
 };
 
 }  // namespace

@@ -145,6 +145,7 @@ bool Calibrator::start_runs(DispatchStage stage, NodePool& pool) {
     pb::RunSpecification specification =
         specify_run(create_calibration_request(context_, nodes.size()), 0);
     context_.run_costs.assign_workers(nodes, now, specification);
+    specification.set_max_group_size(context_.get_max_group_size());
     run_ = std::make_unique<RunMonitor>(context_, std::move(specification),
                                         3 * kCalibrationTimeout);
   }

@@ -65,6 +65,7 @@ void RunCostModel::record_run(const pb::RunProfile& profile, Time now) {
        event_count < kMinMeasuredEventsPerObject * object_count_)) {
     return;
   }
+  has_regrouped_runs_ |= profile.is_regrouped();
   node_speeds_.record_run(profile, now);
   record_lp_costs(profile);
   Measurement sample = {.octave = std::log2(profile.workers_size()),

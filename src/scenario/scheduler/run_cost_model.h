@@ -33,6 +33,10 @@ class RunCostModel {
   // kMinTime.
   Time get_measurement_time(std::size_t worker_count) const;
 
+  // Whether the estimates for several workers may hold only for runs that need
+  // not keep LPs whole.
+  bool has_regrouped_runs() const { return has_regrouped_runs_; }
+
   double get_slowdown(NodeIndex node, Time now) const {
     return node_speeds_.get_slowdown(node, now);
   }
@@ -67,6 +71,7 @@ class RunCostModel {
   // By worker count.
   std::vector<double> exchange_costs_ = {0};
   NodeSpeeds node_speeds_;
+  bool has_regrouped_runs_ = false;
   // Each LP's share of the objects and of the cost of a run.
   std::vector<double> lp_object_shares_;
   std::vector<double> lp_cost_shares_;

@@ -332,9 +332,13 @@ void ScenarioJob::launch_run(std::uint32_t run_index,
                                     specification);
   specification.set_priority(choose_priority(specification));
   pending_runs_.erase(run_index);
-  // The checkpoints of a forecast are of no use to another scheduler.
-  if (specification.checkpoint_stride() == 0)
+  // The checkpoints of a forecast are of no use to another scheduler, and its
+  // queries need whole LPs.
+  if (specification.checkpoint_stride() == 0) {
     specification.set_result_key(get_result_key(run_index));
+    if (!raised_worker_counts_.contains(run_index))
+      specification.set_max_group_size(context_.get_max_group_size());
+  }
   auto run = std::make_unique<RunMonitor>(context_, std::move(specification),
                                           stall_timeout_);
   if (const auto attempts = runs_.find(run_index); attempts != runs_.end())

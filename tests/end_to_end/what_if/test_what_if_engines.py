@@ -2,7 +2,7 @@
 
 import pytest
 
-from support.api_contract import ApiClient
+from support.api_contract import SECOND, ApiClient, create_reading
 from support.what_if_support import run_scenario
 
 pytestmark = pytest.mark.idle_cores
@@ -82,3 +82,37 @@ def test_change_of_an_area_sets_the_time_of_its_transfer(api, travel_time, secon
 
     lead_time = scenario["result"]["plant"]["lead_time_seconds"]
     assert lead_time["difference"]["mean"] == pytest.approx(seconds - 540, abs=5)
+
+
+def test_lines_that_share_fleets_run_on_one_worker_each(start_cluster):
+    fleet = {"type": "agv_fleet", "count": 3, "speed": 1, "approach_time": "10s"}
+    objects = [fleet | {"name": f"fleet-{lp}", "lp": lp} for lp in range(5)]
+    for line in range(20):
+        lp, route = line // 4, {"fleet": f"fleet-{line % 5}", "length": 30}
+        objects += [
+            create_object(f"in-{line}", "source", f"weld-{line}", lp),
+            create_object(f"weld-{line}", "station", f"agv-{line}", lp)
+            | {"cycle_time": "exponential 60s"},
+            create_object(f"agv-{line}", "agv", f"out-{line}", lp, capacity=2, **route),
+            {"name": f"out-{line}", "type": "sink", "lp": lp},
+        ]
+    sensors = [
+        {"name": f"fault-{line}", "object": f"weld-{line}", "kind": "fault"}
+        for line in range(20)
+    ]
+    plant = {"format": 1, "objects": objects, "sensors": sensors}
+    api = ApiClient(start_cluster("--forecast-horizon=0s", plant=plant))
+    # The digest counts each reading once, although several workers load its LP.
+    at = api.cluster.get_commit_point() + 3 * SECOND
+    readings = [create_reading(sensor["name"], at, False) for sensor in sensors]
+    assert api.post_readings(readings).status == 200
+    api.cluster.wait_for_commit(at)
+    objects[0] |= {"count": 4}
+    request = {"at": at, "horizon": "2h", "extension": "0s", "plant": plant}
+    request |= {"baseline": True, "changes": [{"object": "weld-7", "stop_for": "9m"}]}
+
+    distributed = run_scenario(api, engine="time_warp", workers=5, **request)
+
+    sequential = run_scenario(api, engine="sequential", **request)
+    assert distributed["result"] == sequential["result"]
+    assert distributed["execution"]["remote_event_count"] == 0
