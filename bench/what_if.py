@@ -21,7 +21,7 @@ from harness.deployment import add_deployment_options, open_deployment
 from harness.feed import run_feed
 from percentiles import compute_percentiles
 
-CASES = ("single", "burst", "cold", "replicated", "shift-change")
+CASES = ("single", "burst", "cold", "replicated", "shift-change", "precise")
 # The interval between polls is this share of the wait so far, or the minimum.
 POLL_INTERVAL_SHARE = 0.03
 MIN_POLL_INTERVAL_SECONDS = 0.05
@@ -48,6 +48,12 @@ def parse_options() -> argparse.Namespace:
     )
     parser.add_argument("--replications", type=int, default=30)
     parser.add_argument(
+        "--half-width",
+        type=float,
+        default=3,
+        help="in jobs; the case precise is a shift change with this precision",
+    )
+    parser.add_argument(
         "--engine", default="auto", help="of the replications, as in a request"
     )
     parser.add_argument("--workers", type=int, help="with --engine time_warp")
@@ -59,7 +65,7 @@ class TimedScenario:
     """One what-if, timed from its request to each stage of its result."""
 
     document: Any
-    first_result_seconds: float
+    first_interval_seconds: float
     seconds: float
 
 
@@ -68,14 +74,15 @@ def time_scenario(client: Client, request: dict[str, Any]) -> TimedScenario:
     reply = client.send_until_decided("POST", "/v1/scenarios", request)
     if reply.status != 202:
         raise RuntimeError(f"status={reply.status} {reply.body.decode()}")
-    first_result_seconds: Optional[float] = None
+    first_interval_seconds: Optional[float] = None
     while True:
         document = client.get_json(f"/v1/scenarios/{reply.json['id']}")
         seconds = round((get_time() - start_time) / SECOND, 2)
-        if document["result"] and first_result_seconds is None:
-            first_result_seconds = seconds
+        has_interval = (document["result"] or {}).get("replication_count", 0) > 1
+        if has_interval and first_interval_seconds is None:
+            first_interval_seconds = seconds
         if document["status"] == "done":
-            return TimedScenario(document, first_result_seconds or 0, seconds)
+            return TimedScenario(document, first_interval_seconds or 0, seconds)
         if document["status"] not in ("queued", "running"):
             raise RuntimeError(f"{document['id']} ended as {document['status']}")
         time.sleep(max(MIN_POLL_INTERVAL_SECONDS, POLL_INTERVAL_SHARE * seconds))
@@ -142,11 +149,17 @@ class WhatIfBenchmark:
         self._checked_scenarios.append(scenario)
         return describe_replicated([scenario])
 
-    def measure_shift_change(self) -> dict[str, Any]:
+    def measure_precise(self) -> dict[str, Any]:
+        precision = {"kpi": "job_count", "half_width": self._options.half_width}
+        return self.measure_shift_change(precision=precision)
+
+    def measure_shift_change(self, **fields: Any) -> dict[str, Any]:
         count, single_count = self._options.burst, self._options.repeats
         requests = [
             self.create_replicated_request(
-                stops_area=index % AREA_STOP_STRIDE == 2, planner=f"planner-{index}"
+                stops_area=index % AREA_STOP_STRIDE == 2,
+                planner=f"planner-{index}",
+                **fields,
             )
             for index in range(count)
         ] + [self.create_uncached_request(index) for index in range(single_count)]
@@ -163,6 +176,8 @@ class WhatIfBenchmark:
         """Repeats some what-ifs with full runs of the sequential engine."""
         documents = [x.document for x in self._checked_scenarios]
         fields = {"engine": "sequential", "workers": None, "replications": 1}
+        for document in documents:
+            document["request"].pop("precision", None)
         repetitions = self.run_scenarios([x["request"] | fields for x in documents])
         return all(
             document["result"]["runs"][:1] == repetition.document["result"]["runs"]
@@ -183,7 +198,10 @@ def describe_replicated(scenarios: list[TimedScenario]) -> dict[str, Any]:
     kinds = ("sequential_run", "differential_run", "shared_run", "time_warp_run")
     return {
         "seconds": [x.seconds for x in scenarios],
-        "first_result_seconds": [x.first_result_seconds for x in scenarios],
+        "first_interval_seconds": [x.first_interval_seconds for x in scenarios],
+        "replication_counts": [
+            x.document["result"]["replication_count"] for x in scenarios
+        ],
         "fork_time_count": len({x.document["request"]["at"] for x in scenarios}),
     } | {
         name: sum(x.document["execution"].get(name, 0) for x in scenarios)

@@ -80,6 +80,7 @@ describes the code of its time. The [docs](../docs) describe the present.
 - [Exact-differential simulation](differential-simulation.md)
 - [Differential runs that ignore which part it is](relabeling.md)
 - [The cost of a what-if](what-if-cost.md)
+- [Time Warp on lines that share a fleet](shared-fleets.md)
 - [Cache blocking on one core](cache-blocking.md)
 - [The baseline cache of a node](baseline-cache.md)
 - [How one what-if runs on many machines](distributed-what-if.md)

@@ -60,10 +60,12 @@ TileRecord::Checkpoint TileRecord::decompress_checkpoint(
   return checkpoint;
 }
 
-std::vector<Event> TileRecord::decompress_inputs() const {
+std::vector<Event> TileRecord::decompress_inputs(
+    bool needs_only_pending) const {
   std::vector<Event> inputs;
   if (inputs_.empty()) return inputs;
-  const std::vector<std::string_view> frames = split_frames(inputs_).value();
+  std::vector<std::string_view> frames = split_frames(inputs_).value();
+  if (needs_only_pending) frames = {frames.back()};
   std::vector<std::string> batches;
   std::size_t size = 0;
   for (const std::string_view frame : frames) {

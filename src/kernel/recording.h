@@ -65,7 +65,8 @@ class TileRecord {
 
   // Requires: `inputs` are in key order.
   static std::string compress_inputs(std::span<const Event> inputs);
-  // `inputs` are concatenated results of compress_inputs, in key order.
+  // `inputs` are concatenated results of compress_inputs, in key order. The
+  // last of them has all pending ones.
   static std::string encode_tile(const Totals& totals,
                                  std::span<const Sender> senders,
                                  const Checkpoint& checkpoint,
@@ -77,7 +78,8 @@ class TileRecord {
   std::vector<Sender> list_senders() const;
   // The states refer to `buffer`.
   Checkpoint decompress_checkpoint(std::string& buffer) const;
-  std::vector<Event> decompress_inputs() const;
+  // With `needs_only_pending`, it may omit those that the segment executed.
+  std::vector<Event> decompress_inputs(bool needs_only_pending = false) const;
 
  private:
   Totals totals_;

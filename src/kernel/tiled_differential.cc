@@ -76,7 +76,9 @@ void TiledEngine::Implementation::open_tile(TileIndex index,
   Tile& tile = tiles_[index];
   if (std::exchange(tile.is_open, true)) return;
   tile.recorded_inputs =
-      TileRecord(get_segment().tiles[index]).decompress_inputs();
+      TileRecord(get_segment().tiles[index])
+          .decompress_inputs(/*needs_only_pending=*/limit.time >
+                             get_segment().end_time);
   tile.next_input =
       std::ranges::lower_bound(tile.recorded_inputs, limit, KeyOrder()) -
       tile.recorded_inputs.begin();

@@ -199,6 +199,17 @@ TEST_F(SparedSchedulerTest, TimeWarpRunOutlivesItsScheduler) {
   verify_failover(request, 100 * kMillisecond);
 }
 
+TEST_F(SparedSchedulerTest, RunsOutliveTheCoordinator) {
+  set_task_intervals(50 * kMillisecond);
+  const std::string id = submit_scenario(create_paired_request(24));
+  environment_.run_for(kSecond);
+
+  cluster_.get_machine(cluster_.find_newest_configuration().coordinator())
+      .begin_outage(Machine::StopMode::kKill);
+
+  EXPECT_EQ(wait_until_done(id).execution().failed_attempt_count(), 0);
+}
+
 TEST_F(SparedSchedulerTest, RecordingsOutliveTheirScheduler) {
   pb::ScenarioRequest request = create_paired_request(24);
   request.clear_changes();

@@ -155,6 +155,8 @@ void KpiRecorder::record_bottlenecks(const std::vector<plant::ActiveTime>& from,
   plant::StationLoadMeter meter(*definition_, times);
   pb::Bottleneck candidate;
   pb::Bottleneck* longest = nullptr;
+  // Sorted by object, like `to`.
+  std::span lane_stations(definition_->lane_stations);
   for (std::size_t index = 0; index < to.size(); ++index) {
     if (index == 0 || to[index].area != to[index - 1].area) {
       longest = &(*interval.mutable_area_bottlenecks())[to[index].area];
@@ -163,7 +165,9 @@ void KpiRecorder::record_bottlenecks(const std::vector<plant::ActiveTime>& from,
     plant::ActiveTime increase = to[index];
     increase.add_times(from[index], -1);
     increase.milliseconds = meter.compute_load(increase);
-    if (plant::find_lane_station(*definition_, increase.object) != nullptr) {
+    while (!lane_stations.empty() && lane_stations[0].station < increase.object)
+      lane_stations = lane_stations.subspan(1);
+    if (!lane_stations.empty() && lane_stations[0].station == increase.object) {
       append_record(*interval.mutable_lane_loads(), increase);
       continue;
     }
