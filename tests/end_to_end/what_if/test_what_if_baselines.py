@@ -32,6 +32,8 @@ def create_request(api, station_index=0, **fields):
     station = list_fault_sensors(api)[station_index]["object"]
     return {
         "horizon": "64m",
+        # Otherwise the runs are repeated until the effect has settled.
+        "extension": "32m",
         # The ensemble renews only the baselines of the default seed.
         "seed": 1000,
         "replications": REPLICATION_COUNT,
