@@ -34,6 +34,8 @@ void merge_gvt(pb::Report& merged, const pb::Report& report) {
 }
 
 void merge_health(pb::Report& merged, const pb::Report& report) {
+  merged.mutable_node_loads()->insert(report.node_loads().begin(),
+                                      report.node_loads().end());
   merged.set_task_duration(
       std::max(merged.task_duration(), report.task_duration()));
   merged.set_lost_segment_count(merged.lost_segment_count() +

@@ -362,6 +362,7 @@ void Coordinator::handle_update(pb::NodeUpdate& update) {
 }
 
 void Coordinator::handle_report(const pb::Report& report) {
+  state_.load_balancer.record_loads(report);
   if (driver_) return driver_->handle_report(report);
   TWINWARP_CHECK(report.wave() == 0);
   if (report.problems().empty()) return activate_epoch();
@@ -438,6 +439,8 @@ void Coordinator::start_recovery() {
                    clock_.get_bounded_time());
   place_lps(previous, get_drained_nodes(), context_.model.lp_count,
             context_.get_replica_count(), configuration_);
+  state_.load_balancer.start_epoch();
+  state_.load_balancer.apply_plan(configuration_);
   state_.balancer.apply_plan(configuration_);
   has_deferred_primaries_ = select_primaries(
       previous, state_.complete_epoch == previous.epoch(), configuration_);
@@ -552,7 +555,7 @@ void Coordinator::supervise_epoch() {
       {.is_relieved = self.state() == pb::Member::RELIEVED,
        .needs_new_epoch =
            membership_.get_highest_epoch() > configuration_.epoch() ||
-           supervise_membership() || supervise_catch_up()},
+           supervise_membership() || supervise_primaries()},
       context_.get_running_time());
 }
 
@@ -573,14 +576,19 @@ bool Coordinator::supervise_membership() {
                                   context_.get_running_time()));
 }
 
-bool Coordinator::supervise_catch_up() {
+bool Coordinator::supervise_primaries() {
   if (!driver_) return false;
   state_.catch_up.record_progress(
       driver_->get_final_time(),
       clock_.get_time() - context_.get_settings().lateness(),
       context_.get_running_time());
   const std::optional<pb::CatchUp> catch_up = state_.catch_up.get_catch_up();
-  if (!catch_up) return state_.balancer.cancel_plan();
+  if (!catch_up && state_.balancer.cancel_plan()) return true;
+  if (const auto& report = driver_->get_report();
+      report && report->bulk_busy_times().empty()) {
+    return state_.load_balancer.plan_primaries(configuration_);
+  }
+  if (!catch_up) return false;
   // Just after a commit, the end of the epoch loses the least work.
   const Time time = driver_->get_commit_time();
   const auto& report = driver_->get_report();

@@ -115,7 +115,7 @@ class Coordinator {
   void supervise_epoch();
   // Returns whether the epoch should end for a change of membership.
   bool supervise_membership();
-  bool supervise_catch_up();
+  bool supervise_primaries();
   void supervise_commit();
   void record_backup(const pb::SettingsChange& change,
                      Callback<pb::Settings> reply);

@@ -12,6 +12,7 @@
 #include "control/catch_up_meter.h"
 #include "control/coordinator_machine.h"
 #include "membership/membership.h"
+#include "placement/load_balancer.h"
 #include "placement/primary_balancer.h"
 #include "sources/source_table.h"
 
@@ -46,6 +47,7 @@ struct CoordinatorState {
   SourceTable sources;
   BlockingCause blocking_cause;
   CatchUpMeter catch_up;
+  LoadBalancer load_balancer;
   PrimaryBalancer balancer;
   // The commit time of its last plan_primaries.
   Time balanced_time = kMinTime;

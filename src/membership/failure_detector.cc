@@ -10,15 +10,24 @@ void FailureDetector::suspect_node(NodeIndex node, Duration silence) {
   const Time now = context_.tasks.get_observed_time();
   const Time start_time = now - std::min(silence, context_.get_running_time() -
                                                       probes_[node].reply_time);
+  // No probe has ended an earlier suspicion while this node did not coordinate.
+  if (const auto suspicion = suspicions_.find(node);
+      suspicion != suspicions_.end() && is_old(node, suspicion->second)) {
+    suspicions_.erase(suspicion);
+  }
   suspicions_.try_emplace(node, Suspicion{start_time})
       .first->second.update_time = now;
 }
 
+bool FailureDetector::is_old(NodeIndex node, const Suspicion& suspicion) const {
+  return !probes_[node].is_pending &&
+         context_.tasks.get_observed_time() - suspicion.update_time >
+             context_.get_silence_timeout();
+}
+
 void FailureDetector::forget_old_suspicions() {
-  const Time now = context_.tasks.get_observed_time();
-  std::erase_if(suspicions_, [&](const auto& entry) {
-    return !probes_[entry.first].is_pending &&
-           now - entry.second.update_time > context_.get_silence_timeout();
+  std::erase_if(suspicions_, [this](const auto& entry) {
+    return is_old(entry.first, entry.second);
   });
   for (auto& [node, suspicion] : suspicions_) {
     const Probe& probe = probes_[node];

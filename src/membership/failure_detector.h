@@ -61,6 +61,7 @@ class FailureDetector {
     int failure_count = 0;
   };
 
+  bool is_old(NodeIndex node, const Suspicion& suspicion) const;
   bool is_silent(const Suspicion& suspicion, Duration duration) const;
   void record_failure(NodeIndex node);
 

@@ -177,7 +177,7 @@ bool Membership::needs_new_epoch(const pb::Configuration& current,
   const auto states = choose_states(drained);
   return std::ranges::any_of(current.members(), [&](const pb::Member& member) {
     return states.at(member.index()) != member.state() ||
-           (member.is_demoted() &&
+           (member.is_demoted() && member.state() == pb::Member::ACTIVE &&
             now - nodes_.at(member.index()).demotion_time >= kDemotionDuration);
   });
 }
@@ -259,6 +259,7 @@ void Membership::record_failure_report(NodeIndex sender,
   node.report = report;
   node.report_time = now;
   if (report.is_degraded()) node.degraded_time = now;
+  if (report.is_degraded() && !report.is_disk_full()) node.slow_time = now;
   if (!report.suspects().empty())
     suspected_epoch_ = std::max(suspected_epoch_, report.epoch());
   const auto suspect_member = [this](NodeIndex index, Duration silence) {
@@ -389,7 +390,6 @@ void Membership::evict_node(NodeIndex index) {
   Node& node = nodes_[index];
   node.is_evicted = true;
   node.absent_since = context_.get_running_time();
-  node.demotion_time = kInfinitePast;
   detector_.forget_suspicion(index);
   ++eviction_count_;
   spdlog::warn("node {} is evicted", index);
@@ -429,11 +429,19 @@ void Membership::relieve_degraded_nodes() {
       degraded.push_back(index);
     }
   }
+  // Slowness comes and goes, so it counts for longer than a full disk.
+  const auto was_slow = [now](const auto& entry) {
+    return now - entry.second.slow_time < kInitialRelief &&
+           !entry.second.is_drained;
+  };
+  const bool is_slowness_common =
+      std::cmp_greater(std::ranges::count_if(nodes_, was_slow), kMaxFaultCount);
   // Many degraded nodes have a common cause, which moving LPs would not remove.
   if (degraded.size() > kMaxFaultCount) return;
   for (const NodeIndex index : degraded) {
     const Node& node = nodes_[index];
     if (node.relief.end_time > now ||
+        (is_slowness_common && !node.report.is_disk_full()) ||
         now - node.degraded_since < 2 * context_.get_heartbeat_interval()) {
       continue;
     }

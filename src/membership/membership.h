@@ -79,6 +79,8 @@ class Membership {
     Time report_time = kInfinitePast;
     Time degraded_since = kInfinitePast;
     Time degraded_time = kInfinitePast;
+    // The same without the reports of a full disk.
+    Time slow_time = kInfinitePast;
     Time join_time = kInfinitePast;
     std::uint64_t joining_incarnation = 0;
   };

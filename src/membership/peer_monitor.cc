@@ -59,7 +59,7 @@ void PeerMonitor::replace_connections() {
   }
 }
 
-void PeerMonitor::tick(bool has_disk_problem) {
+void PeerMonitor::tick(bool is_disk_full, bool is_disk_stalled) {
   const Time now = context_.get_running_time();
   const Time tick_time = context_.clock.get_monotonic_time();
   starvation_.record_tick(tick_time - std::exchange(tick_time_, tick_time));
@@ -79,7 +79,9 @@ void PeerMonitor::tick(bool has_disk_problem) {
     if (is_participant(configuration_, peer))
       report.add_unreachable_peers(peer);
   }
-  report.set_is_degraded(has_disk_problem || starvation_.is_starved());
+  report.set_is_disk_full(is_disk_full);
+  report.set_is_degraded(is_disk_full || is_disk_stalled ||
+                         starvation_.is_starved());
   if (report.ByteSizeLong() == 0) return;
   report.set_epoch(configuration_.epoch());
   next_report_time_ = now + context_.get_silence_timeout() / 3;

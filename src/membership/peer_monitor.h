@@ -42,8 +42,8 @@ class PeerMonitor {
   // joins.
   void replace_connections();
 
-  // `has_disk_problem`: this node's own disk is slow or full.
-  void tick(bool has_disk_problem);
+  // The arguments describe this node's own disk.
+  void tick(bool is_disk_full, bool is_disk_stalled);
 
   // False if this node is cut off or has missed a newer epoch.
   bool is_connected() const;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <numeric>
 #include <utility>
 
 #include "base/check.h"
@@ -85,12 +86,32 @@ void assign_primaries(std::vector<ReplicaGroup>& groups) {
 // Completes next.lps, given their homes.
 void place_on_ring(const std::vector<NodeIndex>& active,
                    std::uint32_t replica_count, pb::Configuration& next) {
-  for (int lp = 0; lp < next.lps_size(); ++lp) {
+  std::map<NodeIndex, std::size_t> home_sizes;
+  std::size_t capacity = (replica_count + 1) * next.lps_size() / active.size();
+  // It is at least what a node holds after its two predecessors have failed.
+  for (const pb::LpPlacement& placement : next.lps()) {
+    capacity = std::max(capacity, (replica_count + kMaxFaultCount) *
+                                      ++home_sizes[placement.home()]);
+  }
+  std::vector<std::size_t> counts(active.size());
+  std::vector<int> lps(next.lps_size());
+  std::iota(lps.begin(), lps.end(), 0);
+  std::ranges::stable_partition(lps, [&](int lp) {
+    return std::ranges::binary_search(active, next.lps(lp).home());
+  });
+  for (const int lp : lps) {
     pb::LpPlacement& placement = *next.mutable_lps(lp);
     const std::size_t first =
         std::ranges::lower_bound(active, placement.home()) - active.begin();
-    for (std::size_t offset = 0; offset < replica_count; ++offset) {
-      placement.add_replicas(active[(first + offset) % active.size()]);
+    for (std::size_t offset = 0;
+         std::cmp_less(placement.replicas_size(), replica_count); ++offset) {
+      const std::size_t index = (first + offset) % active.size();
+      // A second pass around the ring takes full nodes too.
+      if ((counts[index] < capacity || offset >= active.size()) &&
+          !is_replica(next, lp, active[index])) {
+        placement.add_replicas(active[index]);
+        ++counts[index];
+      }
     }
     // Two successors share the simulation work of an absent home node.
     if (placement.replicas(0) != placement.home() && lp % 2 == 1) {
@@ -178,6 +199,15 @@ bool has_same_log_members(const pb::Configuration& left,
                             });
 }
 
+void prefer_primary(pb::Configuration& configuration, LpIndex lp,
+                    NodeIndex node) {
+  auto& replicas =
+      *configuration.mutable_lps(static_cast<int>(lp))->mutable_replicas();
+  if (const auto replica = std::ranges::find(replicas, node);
+      replica != replicas.end())
+    std::iter_swap(replicas.begin(), replica);
+}
+
 bool is_replica(const pb::Configuration& configuration, LpIndex lp,
                 NodeIndex node) {
   if (configuration.lps().empty()) return false;
@@ -240,6 +270,11 @@ void place_lps(const pb::Configuration& previous,
     place_on_ring(active, replica_count, next);
   } else {
     place_in_zones(previous, candidates, active, replica_count, next);
+  }
+  // A move between two substitutes of a home node would gain nothing.
+  for (LpIndex lp = 0; std::cmp_less(lp, previous.lps_size()); ++lp) {
+    if (!is_replica(next, lp, homes[lp]))
+      prefer_primary(next, lp, get_primary(previous, lp));
   }
   const PlacementPolicy policy(next, active, replica_count);
   for (pb::LpPlacement& placement : *next.mutable_lps())

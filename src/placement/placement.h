@@ -34,6 +34,9 @@ std::vector<NodeIndex> list_log_members(const pb::Configuration& configuration,
 // Whether each LP has the same replicas and witnesses in both, in any order.
 bool has_same_log_members(const pb::Configuration& left,
                           const pb::Configuration& right);
+// Has no effect unless `node` is a replica of `lp`.
+void prefer_primary(pb::Configuration& configuration, LpIndex lp,
+                    NodeIndex node);
 bool is_replica(const pb::Configuration& configuration, LpIndex lp,
                 NodeIndex node);
 std::vector<LpIndex> list_primary_lps(const pb::Configuration& configuration,
@@ -47,9 +50,10 @@ std::vector<LpIndex> list_witness_lps(const pb::Configuration& configuration,
 // Fills next.lps, given next.members. An LP keeps its home node unless nodes
 // were added or drained. Its replicas are the first `replica_count` active
 // nodes from its home onward, so a node has few replica partners and a failure
-// moves only the LPs that it affects. The control nodes of a large cluster get
-// no LPs of a large plant. With zones, PlacementPolicy selects the replicas.
-// The next two active nodes whose zones allow it are the witnesses.
+// moves only the LPs that it affects. After many failures of neighbors, the
+// search skips the nodes that are full. The control nodes of a large cluster
+// get no LPs of a large plant. With zones, PlacementPolicy selects the
+// replicas. The next two active nodes whose zones allow it are the witnesses.
 // Requires: at least `replica_count` active members.
 void place_lps(const pb::Configuration& previous,
                const std::set<NodeIndex>& drained_nodes, LpIndex lp_count,

@@ -93,15 +93,8 @@ bool PrimaryBalancer::cancel_plan() {
 }
 
 void PrimaryBalancer::apply_plan(pb::Configuration& configuration) const {
-  for (const auto& [lp, primary] : primaries_) {
-    auto& replicas =
-        *configuration.mutable_lps(static_cast<int>(lp))->mutable_replicas();
-    if (const auto replica =
-            std::find(replicas.begin(), replicas.end(), primary);
-        replica != replicas.end()) {
-      std::iter_swap(replicas.begin(), replica);
-    }
-  }
+  for (const auto& [lp, primary] : primaries_)
+    prefer_primary(configuration, lp, primary);
 }
 
 }  // namespace twinwarp

@@ -72,10 +72,9 @@ void EpochSession::handle_directive(const pb::Directive& directive) {
 
 void EpochSession::tick() {
   // Overload delays writes on a disk that works.
-  const Duration max_write_delay = 2 *
-                                   context_.get_settings().failure_timeout() *
-                                   (state_.view.flow ? 4 : 1);
-  monitor_.tick(is_disk_full(context_.storage.get_space()) ||
+  const Duration max_write_delay =
+      context_.get_eviction_timeout() * (state_.view.flow ? 4 : 1);
+  monitor_.tick(is_disk_full(context_.storage.get_space()),
                 state_.replicas.get_write_delay() > max_write_delay);
   if (is_running()) runtime_->tick();
 }

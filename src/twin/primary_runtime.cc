@@ -33,6 +33,7 @@ PrimaryRuntime::PrimaryRuntime(const NodeContext& context, NodeState& state,
                  state.tree, grants_, [this](const ReadingSet& readings) {
                    statistics_.admitted_reading_count += readings.size();
                    has_new_readings_ = true;
+                   load_.record_readings(readings, context_.model);
                    timeline_.add_readings(readings);
                  }) {
   admission_.record_commit(timeline_.get_final_time());
@@ -190,6 +191,8 @@ void PrimaryRuntime::report_wave(const ParticipantMachine::Wave& wave,
   *report.mutable_flow() =
       admission_.create_flow_report(report.is_ingest_blocked());
   report.set_is_revocation_overdue(grants_.is_revocation_overdue());
+  // The load of a bulk step is no sign of the live load.
+  if (!timeline_.is_bulk()) load_.add_load(context_.get_index(), report);
   report.set_task_duration(context_.backoff.get_task_duration());
   add_warnings(report);
   // The maximum keeps the reports in order.

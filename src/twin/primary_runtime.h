@@ -7,6 +7,7 @@
 #include "cluster/revision.pb.h"
 #include "ingest/primary_admission.h"
 #include "membership/peer_monitor.h"
+#include "placement/load_sampler.h"
 #include "replication/history_maintainer.h"
 #include "replication/log_writer.h"
 #include "twin/live_timeline.h"
@@ -63,6 +64,7 @@ class PrimaryRuntime {
 
   const NodeContext& context_;
   NodeState& state_;
+  LoadSampler load_{context_.clock, context_.model.lp_count};
   const pb::Configuration& configuration_;
   PeerMonitor& monitor_;
   LogWriter& writer_;

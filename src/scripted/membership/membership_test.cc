@@ -94,6 +94,21 @@ TEST_F(MembershipTest, ACoordinatorThatReachesOnlyItsQuorumEvictsNobody) {
   EXPECT_THAT(list_members(6, pb::Member::EVICTED), IsEmpty());
 }
 
+TEST_F(MembershipTest, NoNodeHasOverTwiceItsShareAfterEightNeighborsFail) {
+  ScriptedCluster& cluster = start_cluster({.node_count = 24});
+  for (NodeIndex failed = 8; failed < 16; ++failed) {
+    cluster.stop_nodes({failed});
+    ASSERT_TRUE(wait_for_commit(0, kSecond));
+    const pb::Configuration& configuration =
+        cluster.get_service(0).get_configuration();
+    for (const NodeIndex node : cluster.list_nodes()) {
+      EXPECT_LE(list_primary_lps(configuration, node).size(),
+                2 * 24 / (31 - failed))
+          << "failed=" << failed << " node=" << node;
+    }
+  }
+}
+
 // Simulator seed 3036.
 TEST_F(MembershipTest, ANodeThatCrashesAtEachWriteDoesNotStopTheCluster) {
   ScriptedCluster& cluster = start_cluster({.node_count = 7});
