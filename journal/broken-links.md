@@ -1,5 +1,7 @@
 # Choosing whom to evict under partial cuts
 
+[One failure detector](failure-detector.md) has replaced these rules.
+
 **Problem.** With the coordinator cut from two nodes, and a third link cut elsewhere, commit stopped for
 good although three nodes were fully connected (`partial_cut_stall`, seed 4047995). The old rules were
 six heuristics, each added for one seed: a greedy cover of the links that had just failed, weights from

@@ -1,5 +1,7 @@
 # Detecting dead, cut-off and slow nodes
 
+[One failure detector](failure-detector.md) has replaced these rules.
+
 **Problem.** Commit needs every node, so a failure must be found within about half a second, without
 false evictions, and without work that grows with the cluster on any one node.
 

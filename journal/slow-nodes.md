@@ -1,5 +1,7 @@
 # Moving LPs off a slow node
 
+[One failure detector](failure-detector.md) has replaced these rules.
+
 ## Problem
 
 Two detectors relieved nodes: one blamed the node that had delayed most rounds during a backlog, and the other a node whose

@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <bit>
 
 #include "base/check.h"
 #include "cluster/timeouts.h"
@@ -12,7 +11,6 @@ namespace twinwarp {
 namespace {
 
 constexpr int kMaxRecoveryTimeoutExponent = 8;
-constexpr unsigned kMinFailedRecoveryCount = 4;
 // How long a planned move waits for the commit point to catch up.
 constexpr Duration kMaxCatchUpWait = 2 * kSecond;
 // A relieved coordinator resigns once its epoch has run this long.
@@ -64,17 +62,10 @@ void CoordinatorMachine::supervise_epoch(const Supervision& supervision,
   // A slow coordinator would delay every round.
   const bool is_slow = phase_ == Phase::kActive && supervision.is_relieved &&
                        age > kRelievedResignationDelay;
-  bool should_resign = is_slow || (is_retry_due && resigns_if_blocked_);
+  const bool should_resign = is_slow || (is_retry_due && resigns_if_blocked_);
   if (!should_resign && !is_retry_due && !has_timed_out &&
       !supervision.needs_new_epoch) {
     return;
-  }
-  // This node's own links may be what ends each recovery. It tries for longer
-  // each time, in case they are not.
-  if (phase_ == Phase::kRecovering) {
-    const unsigned count = ++attempts_.failure_count;
-    should_resign |=
-        count >= kMinFailedRecoveryCount && std::has_single_bit(count);
   }
   outcome_ = should_resign ? Outcome::kResign : Outcome::kContinue;
 }

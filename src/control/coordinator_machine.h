@@ -10,8 +10,6 @@ namespace twinwarp {
 // The recoveries that one control node has attempted since its last activation.
 struct RecoveryAttempts {
   int timeout_count = 0;
-  // Those that a failure or a timeout has ended.
-  unsigned failure_count = 0;
 };
 
 // The phases of one epoch's coordinator, and the rules that end the epoch.

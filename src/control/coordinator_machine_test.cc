@@ -61,17 +61,6 @@ TEST_F(CoordinatorMachineTest, TheRecoveryTimeoutDoublesUntilAnActivation) {
   EXPECT_EQ(supervise_epoch(start_recovery(), now), Outcome::kContinue);
 }
 
-TEST_F(CoordinatorMachineTest, FailedRecoveriesCauseEverRarerResignations) {
-  std::vector<int> resignation_counts;
-  for (int count = 1; count <= 20; ++count) {
-    if (supervise_epoch(start_recovery(), 0, {.needs_new_epoch = true}) ==
-        Outcome::kResign) {
-      resignation_counts.push_back(count);
-    }
-  }
-  EXPECT_THAT(resignation_counts, ::testing::ElementsAre(4, 8, 16));
-}
-
 TEST_F(CoordinatorMachineTest, ABlockedEpochEndsAfterTheRetryInterval) {
   for (const bool should_resign : {false, true}) {
     CoordinatorMachine machine = start_recovery();

@@ -31,6 +31,8 @@ class FailureDetector {
   // `node` has not answered someone for `silence`, which may be negative to
   // allow it more time. The next reply to a probe ends the suspicion.
   void suspect_node(NodeIndex node, Duration silence);
+  // Makes has_failed true for the suspect `node`, until it answers.
+  void mark_failed(NodeIndex node) { suspicions_.at(node).failure_count = 2; }
   void forget_suspicion(NodeIndex node) { suspicions_.erase(node); }
   // For the reports and probes from before this node's election.
   void forget_old_suspicions();

@@ -74,6 +74,13 @@ void Membership::start_health_check(const pb::Configuration& activated) {
   for (const NodeIndex index : checked_nodes_) {
     detector_.suspect_node(index, -std::ssize(checked_nodes_) * kProbeDuration);
   }
+  // Nobody reports a node whose observers have failed with it.
+  for (const auto& [name, zone] : create_zone_map(activated)) {
+    if (std::ranges::count_if(zone, [this](NodeIndex index) { return detector_.is_suspected(index); }) < 2) continue;
+    for (const NodeIndex index : zone) {
+      if (is_member(index)) detector_.suspect_node(index, 0);
+    }
+  }
   check_start_time_ = context_.get_running_time();
   // Like every node, this one must have loaded the newest revision.
   detector_.send_probe(context_.get_index(), false);
@@ -167,6 +174,11 @@ std::vector<pb::Member> Membership::finish_health_check(
 bool Membership::needs_new_epoch(const pb::Configuration& current,
                                  const std::set<NodeIndex>& drained,
                                  bool ignores_quarantine) {
+  // Only an eviction gives a log other members, and commit waits for that.
+  for (const NodeIndex index : list_blocking_nodes(
+           current, detector_.list_silent_nodes(context_.get_failure_timeout()))) {
+    detector_.mark_failed(index);
+  }
   if (has_suspects(current)) return true;
   // A join may wait for long, and a relief must not wait with it.
   relieve_degraded_nodes();

@@ -178,4 +178,19 @@ bool has_replaceable_primary(const pb::Configuration& configuration,
              });
 }
 
+std::set<NodeIndex> list_blocking_nodes(const pb::Configuration& configuration,
+                                        const std::set<NodeIndex>& silent_nodes) {
+  std::set<NodeIndex> nodes;
+  if (silent_nodes.empty()) return nodes;
+  for (LpIndex lp = 0; std::cmp_less(lp, configuration.lps_size()); ++lp) {
+    std::vector<NodeIndex> members = list_log_members(configuration, lp);
+    // A quorum is as large as the number of replicas.
+    const std::size_t responsive_count = std::erase_if(
+        members, [&](NodeIndex node) { return !silent_nodes.contains(node); });
+    if (std::cmp_less(responsive_count, get_replicas(configuration, lp).size()))
+      nodes.insert(members.begin(), members.end());
+  }
+  return nodes;
+}
+
 }  // namespace twinwarp

@@ -1,0 +1,32 @@
+# One failure detector
+
+**Problem.** Detection had grown to about 30 thresholds in twelve files: [delay estimates](failure-detection.md), [broken links](broken-links.md)
+and [slow nodes](slow-nodes.md). Every remedy was an eviction or a relief, which moves data, so at most two nodes got one at a time.
+
+- Three of 24 nodes that paused stalled commit for 9 s, because more than two absences waited for `grace_period`.
+- Short pauses raised one timeout for all nodes and disks, and a stalled disk then kept its LPs for over 2 s.
+- A coordinator with 10% packet loss raised the same timeout, and so kept its role.
+
+**Choice.** [The architecture](../docs/architecture.md#detection) has the rules. Silence has two remedies. A demotion moves no data, so it is
+early and unlimited. An eviction is late.
+
+| Question | Options | Reason |
+|---|---|---|
+| Who measures? | Heartbeats to the coordinator; **peers report, and the coordinator probes** | Heartbeats would be 20,000 messages/s on 1,000 nodes. A report alone would let one faulty node demote its peers. |
+| A cut link | Evict a vertex cover; a retransmitting layer; **relay envelopes** | With relays, no coordinator is better placed than another, so all resignations for links are gone. Retransmission would keep a copy of every message. |
+| Return from a relay | As a link failure; **after a ping has drained the detour** | The first costs an epoch for each healed link. |
+| Busy machines | Count the epochs that failures end; **follow the backlog and the CPU time of tasks** | On noisy machines a count rises with stalls, which a longer timeout only prolongs. |
+
+**What failed.**
+
+- With the backlog alone, 1 of 300 seeds ended an epoch under overload: a rollback is one task, and outlasted the timeout before any backlog had formed.
+  The CPU time of tasks reduced those epochs, but that seed has a silence timeout of 68 ms and events of 5 ms. The overload profile now doubles
+  `failure_timeout`, which restores its former 120 to 300 ms of silence.
+- One relay does not join two faulty nodes without a common neighbor, and five nodes then evicted and readmitted one of them forever. Later searches use two.
+- A control node kept a suspicion from before its election, and evicted its predecessor after 180 ms. A failed probe from before an outage evicted restarted nodes.
+- Demotion alone made a zone loss cost 2.1 to 2.5 s in the simulator. Silent members left a log without a quorum until their eviction, and the coordinator
+  resigned after four failed recoveries, which restarted that wait. Such members are now evicted early, and that resignation is gone.
+- On a host with a load average of 140, ten reliefs for slowness followed each other within 11 s. Slowness of more than two nodes in 15 s now relieves none.
+- A paused node's LPs moved twice, at the demotion and after the eviction. They now stay with their substitute.
+
+**Result.** In the scripted tests, two silent nodes of 14 add under 250 ms of lag, also with the coordinator, where the limit was 500 ms. So do five of 24.
