@@ -98,7 +98,9 @@ void FailureDetector::send_probe(NodeIndex node, bool is_evicted) {
         probe.is_pending = false;
         probe.next_time = now + context_.get_heartbeat_interval() + backlog;
         if (!reply.ok()) return record_failure(node);
-        if (suspicions_.erase(node) > 0) arrival_time_ = now;
+        if (suspicions_.erase(node) > 0 &&
+            probe.reply_time <= probe.failure_time)
+          arrival_time_ = now;
         probe.member = reply->member();
         probe.revision_id = revision_id;
         probe.reply_time = now;

@@ -51,7 +51,8 @@ class FailureDetector {
   const Probe& get_probe(NodeIndex node) const { return probes_[node]; }
   // The highest epoch that a probed node has acted in.
   std::uint64_t get_highest_epoch() const { return highest_epoch_; }
-  // The running time at which a suspect last answered.
+  // The running time at which a suspect last answered for the first time, or
+  // after a failure.
   Time get_arrival_time() const { return arrival_time_; }
 
  private:

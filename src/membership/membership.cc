@@ -76,7 +76,10 @@ void Membership::start_health_check(const pb::Configuration& activated) {
   }
   // Nobody reports a node whose observers have failed with it.
   for (const auto& [name, zone] : create_zone_map(activated)) {
-    if (std::ranges::count_if(zone, [this](NodeIndex index) { return detector_.is_suspected(index); }) < 2) continue;
+    if (std::ranges::count_if(zone, [this](NodeIndex index) {
+          return detector_.is_suspected(index);
+        }) < 2)
+      continue;
     for (const NodeIndex index : zone) {
       if (is_member(index)) detector_.suspect_node(index, 0);
     }
@@ -176,7 +179,8 @@ bool Membership::needs_new_epoch(const pb::Configuration& current,
                                  bool ignores_quarantine) {
   // Only an eviction gives a log other members, and commit waits for that.
   for (const NodeIndex index : list_blocking_nodes(
-           current, detector_.list_silent_nodes(context_.get_failure_timeout()))) {
+           current,
+           detector_.list_silent_nodes(context_.get_failure_timeout()))) {
     detector_.mark_failed(index);
   }
   if (has_suspects(current)) return true;

@@ -54,7 +54,8 @@ bool LoadBalancer::plan_moves(const pb::Configuration& configuration,
         hot.cpu_share() * static_cast<double>(count) / reading_count;
     const NodeIndex target =
         std::ranges::min(get_replicas(configuration, lp), {}, [&](auto node) {
-          return shares.contains(node) ? shares.at(node) : shares.at(hot_node) + 1;
+          return shares.contains(node) ? shares.at(node)
+                                       : shares.at(hot_node) + 1;
         });
     if (shares.at(target) + cost >= shares.at(hot_node)) continue;
     shares.at(hot_node) -= cost;

@@ -18,7 +18,8 @@ class LoadSampler {
       : clock_(clock), reading_counts_(lp_count) {}
 
   // Counts only after a hot window.
-  void record_readings(const ReadingSet& readings, const PartitionedModel& model) {
+  void record_readings(const ReadingSet& readings,
+                       const PartitionedModel& model) {
     if (!is_hot_) return;
     for (const Reading& reading : readings)
       ++reading_counts_[model.get_sensor_lp(reading.sensor)];
@@ -37,8 +38,7 @@ class LoadSampler {
     is_hot_ = load.cpu_share() > kHotCpuShare;
     for (LpIndex lp = 0; lp < reading_counts_.size(); ++lp) {
       const std::uint64_t count = std::exchange(reading_counts_[lp], 0);
-      if (count > 0)
-        (*load.mutable_reading_counts())[lp] = count;
+      if (count > 0) (*load.mutable_reading_counts())[lp] = count;
     }
   }
 

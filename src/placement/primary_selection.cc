@@ -178,8 +178,9 @@ bool has_replaceable_primary(const pb::Configuration& configuration,
              });
 }
 
-std::set<NodeIndex> list_blocking_nodes(const pb::Configuration& configuration,
-                                        const std::set<NodeIndex>& silent_nodes) {
+std::set<NodeIndex> list_blocking_nodes(
+    const pb::Configuration& configuration,
+    const std::set<NodeIndex>& silent_nodes) {
   std::set<NodeIndex> nodes;
   if (silent_nodes.empty()) return nodes;
   for (LpIndex lp = 0; std::cmp_less(lp, configuration.lps_size()); ++lp) {

@@ -24,7 +24,8 @@ bool has_replaceable_primary(const pb::Configuration& configuration,
                              const std::set<NodeIndex>& silent_nodes);
 
 // Returns the `silent_nodes` that leave the log of some LP without a quorum.
-std::set<NodeIndex> list_blocking_nodes(const pb::Configuration& configuration,
-                                        const std::set<NodeIndex>& silent_nodes);
+std::set<NodeIndex> list_blocking_nodes(
+    const pb::Configuration& configuration,
+    const std::set<NodeIndex>& silent_nodes);
 
 }  // namespace twinwarp
