@@ -2,6 +2,7 @@
 
 **Status.** Stage 1 is built, with one term for all groups, which is the epoch. [The cheap epoch](cheap-epoch.md#terms-for-each-group) says
 how that changes rules 4, 6 and 14. Stage 2 is model-checked, but not built.
+[Firm grants](firm-grants.md), [two trees](two-trees.md) and [the writers](writer-failover.md#the-standby) have the changes to rules 10, 13 and 17.
 
 **Problem.** An acknowledgement waits for all three replicas, a commit waits for every primary, and any fault restarts every LP.
 So the lag is that of the worst machine: a p99 of 822 ms on 80 noisy machines, against 230 to 265 on quiet ones.

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cstddef>
-#include <ranges>
 #include <string>
 #include <utility>
 
@@ -40,8 +39,8 @@ std::vector<NodeIndex> list_candidates(const pb::Configuration& configuration) {
   // Control nodes, which have other work, and nodes that may be slow or about
   // to leave come last, as leaves.
   std::vector<NodeIndex> unhealthy_nodes;
-  for (const pb::Member& member :
-       std::views::reverse(configuration.members())) {
+  for (int index = configuration.members_size() - 1; index >= 0; --index) {
+    const pb::Member& member = configuration.members(index);
     const NodeIndex node = member.index();
     if (node == configuration.coordinator()) continue;
     if (!is_healthy(member)) {
