@@ -105,6 +105,8 @@ class Site:
     def wait_for_delivery(self):
         """Returns a time from which the bridge has delivered values."""
         wait_until(lambda: list_holding_sources(self.cluster))
+        # The hold may be that of an earlier subscription.
+        self.cluster.wait_for_commit(time.time_ns())
         start = time.time_ns()
         self.cluster.wait_for_commit(start)
         return start
