@@ -107,7 +107,11 @@ bool Membership::is_health_check_finished() const {
   for (const NodeIndex index : detector_.list_suspects()) {
     if (detector_.has_failed(index)) {
       has_absent_node |= !nodes_.at(index).is_drained;
-    } else if (checked_nodes_.contains(index) || !demoted.contains(index)) {
+      continue;
+    }
+    // The reports about the last epoch continue until the next one starts.
+    if (detector_.get_probe(index).reply_time < *check_start_time_ &&
+        (checked_nodes_.contains(index) || !demoted.contains(index))) {
       return false;
     }
   }

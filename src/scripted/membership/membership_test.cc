@@ -1,3 +1,4 @@
+#include "cluster/control.pb.h"
 #include "scripted/cluster_fixture.h"
 
 namespace twinwarp::scripted {
@@ -107,6 +108,24 @@ TEST_F(MembershipTest, NoNodeHasOverTwiceItsShareAfterEightNeighborsFail) {
           << "failed=" << failed << " node=" << node;
     }
   }
+}
+
+// Simulator seed 7350003 with zones.
+TEST_F(MembershipTest, RepeatedReportsDoNotProlongAHealthCheck) {
+  ScriptedCluster& cluster = start_cluster({.node_count = 8});
+  const pb::Configuration& configuration =
+      cluster.get_service(6).get_configuration();
+  const std::uint64_t epoch = configuration.epoch();
+  pb::FailureReport report;
+  report.set_epoch(epoch);
+  for (NodeIndex step = 0; step < 100; ++step) {
+    report.clear_suspects();
+    report.add_suspects(1 + step % 7);
+    cluster.get_service(7).get_messenger().call_peer<pb::Empty>(
+        0, Lane::kLive, report, kSecond, [](const auto&) {});
+    cluster.run_for(kMillisecond);
+  }
+  EXPECT_GT(configuration.epoch(), epoch);
 }
 
 // Simulator seed 3036.
