@@ -72,8 +72,12 @@ bool FailureDetector::is_silent(const Suspicion& suspicion,
 void FailureDetector::probe_suspects() {
   for (auto& [node, suspicion] : suspicions_) {
     send_probe(node, false);
-    if (!suspicion.first_probe_time && probes_[node].is_pending)
-      suspicion.first_probe_time = context_.tasks.get_observed_time();
+    if (suspicion.first_probe_time || !probes_[node].is_pending) continue;
+    const Time now = context_.tasks.get_observed_time();
+    suspicion.first_probe_time = now;
+    // Reports can hasten a demotion, but not an eviction.
+    suspicion.start_time =
+        std::max(suspicion.start_time, now - context_.get_silence_timeout());
   }
 }
 

@@ -77,12 +77,14 @@ class PrimarySelector {
   }
 
   void assign_to_least_loaded(LpIndex lp) {
-    assign_lp(lp, std::ranges::min(get_replicas(configuration_, lp), {},
-                                   [&](NodeIndex node) {
-                                     return std::tuple(!is_eligible(lp, node),
-                                                       !has_tail(lp, node),
-                                                       lps_[node].size());
-                                   }));
+    assign_lp(lp,
+              std::ranges::min(
+                  get_replicas(configuration_, lp), {}, [&](NodeIndex node) {
+                    return std::tuple(
+                        !is_eligible(lp, node), !has_tail(lp, node),
+                        find_member(configuration_, node)->is_demoted(),
+                        lps_[node].size());
+                  }));
   }
 
   void limit_lp_counts(std::size_t limit) {

@@ -10,7 +10,8 @@ namespace twinwarp {
 // Reorders the replicas of each LP in `next`, whose first is the preferred
 // primary, so that no recovery has to copy a tail.
 // - A silent node is no primary, unless all replicas are silent.
-// - A demoted node does not take an LP back from its primary in `previous`.
+// - A demoted node does not take an LP back from its primary in `previous`,
+//   and is the last choice for that of a silent one.
 // - Nor does a node that may lack the tail. If all replicas lack it, one of the
 //   previous replicas stays.
 // - No node has over twice its share, as far as the replicas allow.

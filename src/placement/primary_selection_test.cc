@@ -34,6 +34,15 @@ TEST(PrimarySelectionTest, ANewMemberBecomesPrimaryOnlyAfterItsCopy) {
   }
 }
 
+TEST(PrimarySelectionTest, ADemotedReplicaIsTheLastSubstitute) {
+  const pb::Configuration previous = create_single_lp({0, 1, 2, 3, 4});
+  pb::Configuration next = previous;
+  next.mutable_members(0)->set_is_silent(true);
+  next.mutable_members(1)->set_is_demoted(true);
+  select_primaries(previous, true, next);
+  EXPECT_EQ(get_primary(next, 0), 2);
+}
+
 TEST(PrimarySelectionTest, NoEpochFollowsToChangeTheSubstituteOfAHomeNode) {
   pb::Configuration next = create_single_lp({1, 2, 3, 4, 5});
   EXPECT_FALSE(
