@@ -45,6 +45,9 @@ A drain or a join had the new replicas prefetch readings, and copied the states 
 which leaves one copy on the critical path: to a new primary. So a node becomes a primary only if it was a member of the log, and a second epoch moves
 the LP once all copies are complete. A drain can give an LP three distant replicas; one old replica then stays for the first epoch.
 
+On 80 noisy machines, 40 of 156 epochs had no newly silent or evicted node; 15 were rejoins. An epoch that was too short to count its copies had deferred
+moves too. Now the copies count as complete while the members stay, and the second epoch waits 1 s for another cause.
+
 A joining node used to connect to its peers before its epoch, on the coordinator's request. It now does so between the two epochs.
 
 ## Frequent epochs
@@ -84,6 +87,8 @@ Cells are the p99 in ms on the scaled noisy trace with failures, for one seed; t
 | After 75 ms | 280 | 1.7 | 362 | 3.1 |
 | After 50 ms | 286 | 3.3 | | |
 | Takeover after 50 ms | 249 | | | |
+
+The model is optimistic. On 80 machines with a median of 5% steal time, a recovery took 35 to 211 ms, against about 10 ms on 12 idle local nodes.
 
 So the cheap epoch cannot reach 250 ms on 80 noisy machines, and it scales worse, because each epoch waits for all primaries.
 For a takeover, `PrimaryRuntime` already runs before its term is activated, and `AdmissionDispatcher` carries requests from one runtime to the next.

@@ -25,6 +25,8 @@ namespace {
 
 // Every node reports its copies within this time of an epoch's start.
 constexpr Duration kRecountDuration = 500 * kMillisecond;
+// On noisy machines, another epoch usually starts sooner, and saves this one.
+constexpr Duration kPrimaryReturnDelay = kSecond;
 constexpr Duration kSupervisionInterval = 20 * kMillisecond;
 
 void record_clock_sample(ClusterClock& clock, NodeIndex voter,
@@ -442,12 +444,17 @@ void Coordinator::start_recovery() {
   state_.load_balancer.start_epoch();
   state_.load_balancer.apply_plan(configuration_);
   state_.balancer.apply_plan(configuration_);
-  has_deferred_primaries_ = select_primaries(
-      previous, state_.complete_epoch == previous.epoch(), configuration_);
-  if (state_.complete_epoch == previous.epoch() &&
-      configuration_.membership_epoch() <= previous.epoch() &&
+  const bool was_complete = state_.complete_epoch == previous.epoch();
+  const bool had_copies =
+      was_complete || state_.copied_epoch == previous.epoch();
+  has_deferred_primaries_ =
+      select_primaries(previous, had_copies, configuration_);
+  return_time_ = context_.get_running_time() + kPrimaryReturnDelay;
+  if (had_copies && configuration_.membership_epoch() <= previous.epoch() &&
       has_same_log_members(previous, configuration_)) {
-    recount_end_time_ = context_.get_running_time() + kRecountDuration;
+    state_.copied_epoch = configuration_.epoch();
+    if (was_complete)
+      recount_end_time_ = context_.get_running_time() + kRecountDuration;
   }
   set_epoch_ends(previous, proposer_.get_value(), state_.complete_epoch,
                  configuration_);
@@ -564,7 +571,7 @@ bool Coordinator::supervise_membership() {
   const std::set<NodeIndex> excluded = get_excluded_nodes();
   const bool is_blocked = machine_.get_phase() == Phase::kBlocked;
   const bool may_return_primaries =
-      has_deferred_primaries_ &&
+      has_deferred_primaries_ && context_.get_running_time() >= return_time_ &&
       state_.complete_epoch == configuration_.epoch();
   if (!membership_.needs_new_epoch(configuration_, excluded, is_blocked) &&
       !may_return_primaries) {

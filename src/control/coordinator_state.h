@@ -54,6 +54,8 @@ struct CoordinatorState {
   RecoveryAttempts recovery_attempts;
   // The last epoch in which every replica was seen to have all its history.
   std::uint64_t complete_epoch = 0;
+  // The last epoch whose logs have had the same members since a complete one.
+  std::uint64_t copied_epoch = 0;
   // See CommitDriver.
   Time reopen_end_time = kInfinitePast;
   LatenessPacer pacer;
