@@ -20,8 +20,9 @@ class AdmissionDispatcher {
   using Admit =
       std::function<void(const pb::AdmitRequest&, Callback<pb::AdmitReply>)>;
 
-  // How long requests wait after the end of an activated epoch.
-  static constexpr Duration kMaxWait = 200 * kMillisecond;
+  // How long requests wait after the end of an activated epoch. It spans a
+  // recovery that another silent primary ends.
+  static constexpr Duration kMaxWait = 500 * kMillisecond;
 
   // `refusal` is the result of a request that no epoch takes.
   explicit AdmissionDispatcher(absl::Status refusal)
