@@ -130,6 +130,7 @@ describes the code of its time. The [docs](../docs) describe the present.
 - [A body counts at its first exit from an area](first-exit.md)
 - [Which station is the bottleneck](bottleneck.md)
 - [Production orders](orders.md)
+- [Inventories and manual corrections](inventory.md)
 - [The speed of the plant's event handler](plant-handler-speed.md)
 - [Loading the large plant](plant-loading.md)
 - [The generated reference plant](reference-plant.md)

@@ -222,6 +222,38 @@ class Client:
             )
         return parse_time(outcome["time"])
 
+    def submit_inventory(
+        self, objects: Mapping[str, Sequence[str]], *, at: Optional[Instant] = None
+    ) -> int:
+        """Sets the bodies of each object, of which the first is nearest its exit.
+
+        Returns the time at which that takes effect.
+        """
+        return self._submit_correction("inventory", {"objects": dict(objects)}, at)
+
+    def move_part(self, part_id: str, to: str, *, at: Optional[Instant] = None) -> int:
+        """Returns the time at which the body moves to the object `to`."""
+        change = {"part": part_id, "move_to": to}
+        return self._submit_correction("changes", {"changes": [change]}, at)
+
+    def remove_part(self, part_id: str, *, at: Optional[Instant] = None) -> int:
+        """Returns the time at which the body is withdrawn from the plant."""
+        change = {"part": part_id, "remove": True}
+        return self._submit_correction("changes", {"changes": [change]}, at)
+
+    def _submit_correction(
+        self, route: str, body: dict[str, Any], at: Optional[Instant]
+    ) -> int:
+        if at is not None:
+            body["time"] = convert_to_nanoseconds(at)
+        outcome = self._request_json("POST", f"/v1/{route}", body)
+        if outcome["refused"]:
+            raise TwinwarpError(
+                f"{len(outcome['refused'])} values were refused; submit the request "
+                f"again: {outcome['refused'][0]['message']}"
+            )
+        return parse_time(outcome["time"])
+
     def list_orders(self, *, at: Optional[Instant] = None) -> list[dict[str, Any]]:
         return self._request_json("GET", _build_target("orders", at=at))["orders"]
 

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "api/ingest/readings_parser.h"
+#include "api/orders/inventory_routes.h"
 #include "api/request_guard.h"
 #include "api/request_metrics.h"
 #include "api/routes.h"
@@ -39,6 +40,7 @@ struct Attachment {
     add_ingest_routes(context);
     add_change_routes(context);
     add_order_routes(context);
+    add_inventory_routes(context);
     add_revision_routes(context);
     add_influx_routes(context, tag_map);
     add_series_claim_routes(context);

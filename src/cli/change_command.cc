@@ -7,6 +7,7 @@
 #include "cli/json_file.h"
 #include "cli/live_input.h"
 #include "cli/request_retry.h"
+#include "plant/inventory/inventory_request.h"
 
 namespace twinwarp {
 namespace {
@@ -20,24 +21,32 @@ struct ChangeOptions {
   bool prints_json = false;
 };
 
-// Whether a change is valid for the structure of the plant is decided at its
-// time.
-void check_applied(HttpClient& client, const Json& change, Time time) {
-  const std::string name = change.value("object", "");
-  if (name.empty() || change.contains("after")) return;
-  const absl::StatusOr<Json> object = request_until_decided(
+void check_part_existed(HttpClient& client, const Json& part, Time time) {
+  const std::string id =
+      part.is_string() ? part.get<std::string>() : part.dump();
+  const absl::StatusOr<Json> answer = request_until_decided(
       client, "GET",
-      fmt::format("/v1/objects/{}?at={}", encode_url_component(name), time));
-  // The name is that of an area.
-  if (absl::IsNotFound(object.status())) return;
-  check_input_report(object.status(), time);
-  const Json last =
-      object->at("state").value("last_discrepancy", Json::object());
-  if (last.value("kind", "") == "rejected_change" &&
-      get_time_field(last, "time") == time) {
-    throw CommandError(
-        fmt::format("object=\"{}\" rejected a change at time={}: it is removed",
-                    name, format_time(time)));
+      fmt::format("/v1/parts/{}?at={}", encode_url_component(id),
+                  time - plant::kCorrectionLeadTime));
+  if (!absl::IsNotFound(answer.status())) {
+    check_input_report(answer.status(), time);
+    if (answer->value("present", false)) return;
+  }
+  throw CommandError(fmt::format("part=\"{}\" was not in the plant at time={}",
+                                 id, format_time(time)));
+}
+
+// Whether a change is valid for the state of the plant is decided at its time.
+void check_applied(HttpClient& client, const Json& change, Time time) {
+  if (change.contains("after")) return;
+  if (change.contains("move_to")) {
+    check_change_applied(client, change["move_to"],
+                         time - plant::kCorrectionLeadTime, time,
+                         "it is full, or a reader is placing the body");
+  } else if (change.contains("part")) {
+    check_part_existed(client, change["part"], time);
+  } else if (change.contains("object")) {
+    check_change_applied(client, change["object"], time, time, "it is removed");
   }
 }
 
@@ -45,7 +54,7 @@ void run_change(const ChangeOptions& options) {
   Json request = {{"changes", read_json_file(options.changes_path)}};
   if (!options.time.empty()) request["time"] = options.time;
   HttpClient client(options.client);
-  const Time time = commit_live_input(client, "/v1/changes", request);
+  const Time time = commit_live_input(client, "/v1/changes", request.dump());
   for (const Json& change : request["changes"])
     check_applied(client, change, time);
   fmt::print("{}\n", options.prints_json
@@ -58,7 +67,8 @@ void run_change(const ChangeOptions& options) {
 void add_change_command(CLI::App& app) {
   const auto options = std::make_shared<ChangeOptions>();
   CLI::App& command = *app.add_subcommand(
-      "change", "Change parameters of the live plant, or stop its objects");
+      "change",
+      "Change parameters of the live plant, stop objects, or correct bodies");
   add_client_options(command, options->client);
   command
       .add_option("changes", options->changes_path,

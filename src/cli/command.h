@@ -40,6 +40,7 @@ void add_simulate_command(CLI::App& app);
 void add_validate_command(CLI::App& app);
 void add_change_command(CLI::App& app);
 void add_orders_command(CLI::App& app);
+void add_inventory_command(CLI::App& app);
 void add_plant_command(CLI::App& app);
 void add_restate_command(CLI::App& app);
 void add_status_command(CLI::App& app);

@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "absl/strings/match.h"
+#include "cli/client_options.h"
 #include "cli/json_file.h"
 #include "cli/request_retry.h"
 #include "formats/csv/order_csv.h"
@@ -25,11 +26,11 @@ void check_input_report(const absl::Status& status, Time time) {
 }
 
 Time commit_live_input(HttpClient& client, const std::string& path,
-                       const nlohmann::json& request) {
+                       const std::string& body) {
   constexpr auto kCommitPollInterval = std::chrono::milliseconds(100);
   // Fails at once for a wrong URL.
   get_or_throw(client.send_request("GET", "/healthz"));
-  const auto result = client.send_request("POST", path, request.dump());
+  const auto result = client.send_request("POST", path, body);
   if (absl::IsUnavailable(result.status())) {
     throw CommandError(
         fmt::format("{}; the outcome is unknown, and `twinwarp query "
@@ -52,6 +53,23 @@ Time commit_live_input(HttpClient& client, const std::string& path,
     check_input_report(commit.status(), time);
     if (get_time_field(*commit, "commit_point") >= time) return time;
     std::this_thread::sleep_for(kCommitPollInterval);
+  }
+}
+
+void check_change_applied(HttpClient& client, const std::string& object,
+                          Time first_time, Time time, std::string_view causes) {
+  const absl::StatusOr<nlohmann::json> answer = request_until_decided(
+      client, "GET",
+      fmt::format("/v1/objects/{}?at={}", encode_url_component(object), time));
+  if (absl::IsNotFound(answer.status())) return;
+  check_input_report(answer.status(), time);
+  const nlohmann::json last =
+      answer->at("state").value("last_discrepancy", nlohmann::json::object());
+  if (last.value("kind", "") == "rejected_change" &&
+      get_time_field(last, "time") >= first_time) {
+    throw CommandError(
+        fmt::format("object=\"{}\" rejected a change at time={}: {}", object,
+                    format_time(time), causes));
   }
 }
 

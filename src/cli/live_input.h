@@ -16,7 +16,12 @@ void check_input_report(const absl::Status& status, Time time);
 
 // Posts changes or orders, and returns their time once it is committed.
 Time commit_live_input(HttpClient& client, const std::string& path,
-                       const nlohmann::json& request);
+                       const std::string& body);
+
+// Throws if `object` has rejected a change from `first_time` through `time`.
+// `causes` completes the message. Does nothing for the name of an area.
+void check_change_applied(HttpClient& client, const std::string& object,
+                          Time first_time, Time time, std::string_view causes);
 
 // Reads a CSV table, a JSON array, or a JSON object with the array "orders".
 nlohmann::json read_orders_file(const std::string& path);

@@ -18,8 +18,8 @@ struct OrdersOptions {
 void submit_order_file(const OrdersOptions& options) {
   const nlohmann::json orders = read_orders_file(options.orders_path);
   HttpClient client(options.client);
-  const std::string time = format_time(
-      commit_live_input(client, "/v1/orders", {{"orders", orders}}));
+  const std::string time = format_time(commit_live_input(
+      client, "/v1/orders", nlohmann::json{{"orders", orders}}.dump()));
   fmt::print(
       "{}\n",
       options.prints_json

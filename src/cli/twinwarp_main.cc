@@ -27,6 +27,7 @@ int main(int argc, char** argv) {
     twinwarp::add_events_command(app);
     twinwarp::add_change_command(app);
     twinwarp::add_orders_command(app);
+    twinwarp::add_inventory_command(app);
     twinwarp::add_plant_command(app);
     twinwarp::add_what_if_command(app);
     twinwarp::add_verify_command(app);

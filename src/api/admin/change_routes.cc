@@ -1,3 +1,5 @@
+#include "api/admin/change_routes.h"
+
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -125,24 +127,6 @@ void submit_if_sustainable(ApiContext& context, const RecentChanges& recent,
                         responder.on_result<LiveParameters>(check_rates));
 }
 
-absl::StatusOr<std::optional<Time>> parse_change_time(
-    const TwinService& service, const json& body) {
-  TWINWARP_ASSIGN_OR_RETURN(const Time now, service.get_cluster_time());
-  if (!body.contains("time")) return std::nullopt;
-  TWINWARP_ASSIGN_OR_RETURN(const Time time,
-                            parse_json_time(body["time"], "time"));
-  const pb::Genesis& genesis = service.get_genesis();
-  if (time <= genesis.start_time() ||
-      time > now + genesis.settings().max_ahead()) {
-    return absl::InvalidArgumentError(fmt::format(
-        "time={} must be after start_time={} and at most max_ahead={} after "
-        "wall-clock",
-        format_time(time), format_time(genesis.start_time()),
-        format_duration(genesis.settings().max_ahead())));
-  }
-  return time;
-}
-
 void convert_live_change(ApiContext& context, const RecentChanges& recent,
                          std::optional<Time> time, Time expected_time,
                          const json& changes, const Responder& responder,
@@ -153,7 +137,8 @@ void convert_live_change(ApiContext& context, const RecentChanges& recent,
         LiveChange change{plant, time};
         TWINWARP_ASSIGN_OR_RETURN(
             change.readings,
-            plant::convert_changes(*plant, changes, -1, &change.indexes));
+            plant::convert_changes(*plant, changes, -1, &change.indexes,
+                                   plant::Mode::kLive));
         return change;
       },
       responder.on_result<LiveChange>(
@@ -183,6 +168,34 @@ absl::Status post_changes(ApiContext& context, const RecentChanges& recent,
 }
 
 }  // namespace
+
+absl::StatusOr<std::optional<Time>> parse_change_time(
+    const TwinService& service, const json& body) {
+  TWINWARP_ASSIGN_OR_RETURN(const Time now, service.get_cluster_time());
+  if (!body.contains("time")) return std::nullopt;
+  TWINWARP_ASSIGN_OR_RETURN(const Time time,
+                            parse_json_time(body["time"], "time"));
+  const pb::Genesis& genesis = service.get_genesis();
+  if (time <= genesis.start_time() ||
+      time > now + genesis.settings().max_ahead()) {
+    return absl::InvalidArgumentError(fmt::format(
+        "time={} must be after start_time={} and at most max_ahead={} after "
+        "wall-clock",
+        format_time(time), format_time(genesis.start_time()),
+        format_duration(genesis.settings().max_ahead())));
+  }
+  return time;
+}
+
+void submit_inventory(ApiContext& context, const SharedPlantVersion& version,
+                      std::optional<Time> time, std::vector<Reading> readings,
+                      std::vector<std::uint32_t> indexes,
+                      const Responder& responder) {
+  submit_changes(context, std::make_shared<PendingChanges>(),
+                 {version->share_definition(), time, std::move(readings),
+                  std::move(indexes)},
+                 responder);
+}
 
 void submit_orders(ApiContext& context, const SharedPlantVersion& version,
                    std::vector<Reading> orders,

@@ -50,23 +50,6 @@ std::string list_overrides(const PlantVersion& version,
   return records;
 }
 
-// Returns the committed overrides that stay in effect in `plant`.
-plant::ParameterOverrides convert_overrides(
-    const LiveParameters& live, const plant::PlantDefinition& plant) {
-  plant::ParameterOverrides overrides;
-  for (const auto& [index, is_removed, parameters] :
-       decode_records<ObjectOverride>(live.overrides)) {
-    if (index >= plant.objects.size()) continue;
-    const plant::ObjectDefinition& former = live.plant->objects[index];
-    const plant::ObjectDefinition& next = plant.objects[index];
-    overrides[index] = {
-        .parameters = plant::merge_overrides(former, next, parameters),
-        .is_removed = is_removed != 0 &&
-                      plant::has_parameter(next, plant::Parameter::kRemove)};
-  }
-  return overrides;
-}
-
 // Returns `own_changes` and the pending ones, in the order of their effect.
 std::vector<Reading> merge_pending_changes(const LiveParameters& live,
                                            const plant::PlantDefinition& plant,
@@ -234,6 +217,22 @@ void query_live_parameters(ApiContext& context, Callback<LiveParameters> done) {
                   context.get_plant()});
             });
       });
+}
+
+plant::ParameterOverrides convert_overrides(
+    const LiveParameters& live, const plant::PlantDefinition& plant) {
+  plant::ParameterOverrides overrides;
+  for (const auto& [index, is_removed, parameters] :
+       decode_records<ObjectOverride>(live.overrides)) {
+    if (index >= plant.objects.size()) continue;
+    const plant::ObjectDefinition& former = live.plant->objects[index];
+    const plant::ObjectDefinition& next = plant.objects[index];
+    overrides[index] = {
+        .parameters = plant::merge_overrides(former, next, parameters),
+        .is_removed = is_removed != 0 &&
+                      plant::has_parameter(next, plant::Parameter::kRemove)};
+  }
+  return overrides;
 }
 
 absl::Status check_sustainability(const LiveParameters& live,

@@ -7,6 +7,7 @@
 
 #include "api/api_context.h"
 #include "kernel/reading.h"
+#include "plant/definition/event_rate.h"
 
 // Checks a live change or an edit with the parameters that will be in effect.
 namespace twinwarp {
@@ -53,6 +54,10 @@ struct LiveParameters {
 };
 
 void query_live_parameters(ApiContext& context, Callback<LiveParameters> done);
+
+// Returns the committed overrides that stay in effect in `plant`.
+plant::ParameterOverrides convert_overrides(
+    const LiveParameters& live, const plant::PlantDefinition& plant);
 
 // Thread-safe. `own_changes` is an Announcement, or empty if `plant` is an
 // edit. Fails as plant::check_event_rate does if an instant from their effect

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
+#include "api/orders/json_body.h"
 #include "api/orders/order_list.h"
 #include "api/routes.h"
 #include "base/record_codec.h"
@@ -100,13 +101,10 @@ struct ConvertedOrders {
   std::vector<std::uint32_t> indexes;
 };
 
-// curl labels any body as a form by default, so the body decides its format.
 absl::StatusOr<ConvertedOrders> convert_order_request(
     const plant::PlantDefinition& plant, std::string_view text) {
   json body;
-  if (const std::size_t start = text.find_first_not_of(" \t\r\n");
-      start != std::string_view::npos &&
-      (text[start] == '{' || text[start] == '[')) {
+  if (is_json_body(text)) {
     TWINWARP_ASSIGN_OR_RETURN(body, parse_json_object(text));
     TWINWARP_RETURN_IF_ERROR(check_known_fields(body, {"orders"}));
   } else {

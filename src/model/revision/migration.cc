@@ -305,7 +305,8 @@ class ObjectRevision {
         continue;
       }
       apply_announcement(step_, *arrival);
-      has_slot ? admit_part(step_, *arrival) : withdraw_arrival(*arrival);
+      has_slot && arrival->part.id != PartId{} ? admit_part(step_, *arrival)
+                                               : withdraw_arrival(*arrival);
     }
   }
 

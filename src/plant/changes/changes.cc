@@ -10,6 +10,7 @@
 #include "plant/definition/field_error.h"
 #include "plant/definition/names.h"
 #include "plant/definition/parameters.h"
+#include "plant/inventory/inventory_request.h"
 #include "plant/state/records.h"
 
 namespace twinwarp::plant {
@@ -18,9 +19,9 @@ namespace {
 using Json = nlohmann::json;
 
 constexpr std::size_t kMaxReadingCount = 2000000;
-constexpr std::array<std::string_view, 10> kChangeFields = {
-    "object",   "area", "type",  "sensor", "after",
-    "stop_for", "set",  "watch", "remove", "orders"};
+constexpr std::array<std::string_view, 12> kChangeFields = {
+    "object", "area",  "type",   "sensor", "after", "stop_for",
+    "set",    "watch", "remove", "orders", "part",  "move_to"};
 
 struct Targets {
   std::vector<ObjectIndex> objects;
@@ -135,7 +136,7 @@ absl::StatusOr<std::vector<Value>> convert_values(const PlantDefinition& plant,
 }
 
 bool is_settable(const ObjectDefinition& object, Parameter parameter) {
-  return parameter != Parameter::kOrder && has_parameter(object, parameter);
+  return parameter < Parameter::kOrder && has_parameter(object, parameter);
 }
 
 std::string describe_parameters(const PlantDefinition& plant,
@@ -251,8 +252,27 @@ absl::Status append_orders(const PlantDefinition& plant, const Json& change,
   return absl::OkStatus();
 }
 
+absl::Status append_part_change(const PlantDefinition& plant,
+                                const Json& change, Time time, Mode mode,
+                                std::vector<Reading>& readings) {
+  if (!change.contains("part")) {
+    return create_field_error("move_to", change["move_to"], "requires part");
+  }
+  if (mode != Mode::kLive) {
+    return create_field_error(
+        "part", change["part"],
+        "only the live plant takes corrections; use `twinwarp change`");
+  }
+  TWINWARP_ASSIGN_OR_RETURN(
+      const Reading reading,
+      convert_part_change(plant, change, time, readings.size()));
+  readings.push_back(reading);
+  return absl::OkStatus();
+}
+
 absl::Status convert_change(const PlantDefinition& plant, const Json& change,
-                            Time time, std::vector<Reading>& readings) {
+                            Time time, Mode mode,
+                            std::vector<Reading>& readings) {
   for (const auto& item : change.items()) {
     if (find_name<std::size_t>(kChangeFields, item.key())) continue;
     if (item.key() == "insert" || item.key() == "add_sensor") {
@@ -266,7 +286,7 @@ absl::Status convert_change(const PlantDefinition& plant, const Json& change,
   if (change.contains("sensor")) {
     TWINWARP_ASSIGN_OR_RETURN(const Json rewritten,
                               rewrite_sensor_change(plant, change));
-    return convert_change(plant, rewritten, time, readings);
+    return convert_change(plant, rewritten, time, mode, readings);
   }
   if (change.contains("after")) {
     const auto delay = parse_duration(get_text(change["after"]));
@@ -275,6 +295,9 @@ absl::Status convert_change(const PlantDefinition& plant, const Json& change,
                                 "must be a non-negative duration such as 30m");
     }
     time += *delay;
+  }
+  if (change.contains("part") || change.contains("move_to")) {
+    return append_part_change(plant, change, time, mode, readings);
   }
   if (change.contains("orders")) {
     return append_orders(plant, change, time, readings);
@@ -311,7 +334,7 @@ absl::Status convert_change(const PlantDefinition& plant, const Json& change,
 
 absl::StatusOr<std::vector<Reading>> convert_changes(
     const PlantDefinition& definition, const Json& changes, Time fork_time,
-    std::vector<std::uint32_t>* indexes) {
+    std::vector<std::uint32_t>* indexes, Mode mode) {
   if (!changes.is_array())
     return create_field_error("changes", changes, "must be an array");
   std::vector<Reading> readings;
@@ -321,8 +344,8 @@ absl::StatusOr<std::vector<Reading>> convert_changes(
     if (!changes[index].is_object()) {
       return create_field_error(field, changes[index], "must be an object");
     }
-    const absl::Status status =
-        convert_change(definition, changes[index], fork_time + 1, readings);
+    const absl::Status status = convert_change(definition, changes[index],
+                                               fork_time + 1, mode, readings);
     if (!status.ok()) {
       return absl::InvalidArgumentError(field + "." +
                                         std::string(status.message()));

@@ -6,6 +6,7 @@
 #include "absl/status/statusor.h"
 #include "kernel/snapshot.h"
 #include "plant/definition/definition.h"
+#include "plant/model/plant_model.h"
 
 namespace twinwarp::plant {
 
@@ -15,11 +16,13 @@ namespace twinwarp::plant {
 // {"watch": BODY_ID} records when that body leaves; see list_departures.
 // {"orders": [...]} changes the planned orders; see convert_orders.
 // "remove" takes an object or a sensor out of service.
+// {"part": ID, ...} requires Mode::kLive; see convert_part_change.
 // An error names the index of the change, the field and the value.
 // `indexes` receives the index in `changes` of each reading.
 absl::StatusOr<std::vector<Reading>> convert_changes(
     const PlantDefinition& definition, const nlohmann::json& changes,
-    Time fork_time, std::vector<std::uint32_t>* indexes = nullptr);
+    Time fork_time, std::vector<std::uint32_t>* indexes = nullptr,
+    Mode mode = Mode::kForecast);
 
 // Returns the readings, at snapshot.time + 1 ns, that every Mode::kForecast run
 // from a live `snapshot` needs, a baseline too: they sample the next failures

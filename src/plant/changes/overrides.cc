@@ -9,6 +9,7 @@
 #include "plant/flow/exit_reservation.h"
 #include "plant/flow/ideal_time.h"
 #include "plant/flow/transfer_time.h"
+#include "plant/inventory/census.h"
 #include "plant/orders/orders.h"
 #include "plant/resources/availability.h"
 #include "plant/resources/failure_times.h"
@@ -75,6 +76,10 @@ void apply_change(Step& step, const PartId& id) {
 
 void apply_change(Step& step, const OrderChange& change) {
   apply_order_change(step, change);
+}
+
+void apply_change(Step& step, const PartCorrection& correction) {
+  request_correction(step, correction);
 }
 
 // In a forecast with estimates, `value` changes the estimated cycle time to

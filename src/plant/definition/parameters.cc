@@ -218,7 +218,32 @@ absl::Status check_zero_capacity(const PlantDefinition& plant,
   return absl::OkStatus();
 }
 
+absl::StatusOr<PartCorrection> parse_correction(Parameter parameter,
+                                                const Value& value) {
+  PartCorrection correction = {.parameter = parameter};
+  if (parameter == Parameter::kInventory &&
+      value.get_type() == Value::Type::kNumber) {
+    TWINWARP_RETURN_IF_ERROR(update_field(
+        correction.part_count, value,
+        {.max = kMaxInventoryObjectPartCount, .is_integer = true}));
+  } else if (const auto id = parse_correctable_id(get_value_text(value))) {
+    correction.id = *id;
+  } else {
+    return absl::InvalidArgumentError(
+        fmt::format("must be a body ID of {}", PartId::kSyntax));
+  }
+  return correction;
+}
+
 }  // namespace
+
+std::optional<PartId> parse_correctable_id(std::string_view text) {
+  constexpr std::uint64_t kMaxSerialNumber = std::uint64_t{1} << 50;
+  const std::optional<PartId> id = PartId::parse_text(text);
+  if (id && id->is_generated() && id->get_serial_number() > kMaxSerialNumber)
+    return std::nullopt;
+  return id;
+}
 
 bool has_parameter(const ObjectDefinition& object, Parameter parameter) {
   const ObjectType type = object.type;
@@ -239,6 +264,7 @@ bool has_parameter(const ObjectDefinition& object, Parameter parameter) {
       return is_spare || (is_station(type) && !object.is_device());
     case Parameter::kInterval:
     case Parameter::kOrder:
+    case Parameter::kRemovePart:
     case Parameter::kVariantMix:
     case Parameter::kColorMix:
       return type == ObjectType::kSource;
@@ -253,6 +279,10 @@ bool has_parameter(const ObjectDefinition& object, Parameter parameter) {
     case Parameter::kCapacity:
       return is_spare ||
              (type >= ObjectType::kBuffer && type <= ObjectType::kAgv);
+    case Parameter::kInventory:
+    case Parameter::kMovePart:
+      return !is_spare && (has_parameter(object, Parameter::kCycleTime) ||
+                           has_parameter(object, Parameter::kCapacity));
     case Parameter::kCount:
       return is_pool(type);
     case Parameter::kBatchSize:
@@ -299,6 +329,10 @@ absl::StatusOr<ParameterChange> interpret_change(const PlantDefinition& plant,
           fmt::format("must be a body ID of {}", PartId::kSyntax));
     case Parameter::kOrder:
       return parse_order_value(plant, text);
+    case Parameter::kInventory:
+    case Parameter::kMovePart:
+    case Parameter::kRemovePart:
+      return parse_correction(parameter, value);
     case Parameter::kRemove:
       return parse_removal(text);
     case Parameter::kRemoveSensor:

@@ -41,15 +41,18 @@ enum class Parameter : std::uint32_t {
   kSelection,
   kSelectedValue,
   kOrder,
+  kInventory,
+  kMovePart,
+  kRemovePart,
 };
-inline constexpr std::array<std::string_view, 25> kParameterNames = {
+inline constexpr std::array<std::string_view, 28> kParameterNames = {
     "fork",        "stop_for",      "cycle_time", "interval",
     "travel_time", "dwell_time",    "mtbf",       "mttr",
     "capacity",    "count",         "batch_size", "rework_rate",
     "scrap_rate",  "calendar",      "overtime",   "variant_mix",
     "color_mix",   "watch",         "insert",     "remove",
     "add_sensor",  "remove_sensor", "selection",  "selected_value",
-    "order"};
+    "order",       "inventory",     "move_part",  "remove_part"};
 
 inline constexpr SensorIndex kSensorsPerObject = 32;
 
@@ -115,10 +118,22 @@ struct SensorRemovalChange {
 struct TransferTimeChange {
   Duration travel_time = 0;
 };
+inline constexpr std::uint32_t kMaxInventoryObjectPartCount = 2000;
+// An inventory is its number of parts, followed by their IDs at the same time.
+struct PartCorrection {
+  Parameter parameter = Parameter::kInventory;
+  std::uint32_t part_count = 0;
+  // Zero for the number of parts.
+  PartId id;
+};
+// Like PartId::parse_text, but leaves room for later serial numbers.
+std::optional<PartId> parse_correctable_id(std::string_view text);
+
 // The new parameters, or a change to something else. A PartId is to be watched.
 using ParameterChange =
     std::variant<Parameters, StopChange, WeightChange, PartId, RemovalChange,
-                 SensorRemovalChange, OrderChange, TransferTimeChange>;
+                 SensorRemovalChange, OrderChange, TransferTimeChange,
+                 PartCorrection>;
 
 // Interprets `value`, which may be relative to `current`, or to the input link
 // of a transfer. Whether it fails depends on neither. Requires:

@@ -9,8 +9,8 @@
 namespace twinwarp::plant {
 namespace {
 
-// Plants that are older than orders may declare a sensor SOURCE:order. It keeps
-// that name, and the name of the parameter gets this suffix.
+// A plant that is older than a parameter may declare a sensor with its name,
+// such as SOURCE:order. The name of the parameter then gets this suffix.
 constexpr std::string_view kShadowedSuffix = ":parameter";
 
 constexpr std::array<std::string_view, kSensorSlotCount> kSlotNames = {
@@ -83,9 +83,9 @@ std::optional<SensorIndex> find_sensor(const PlantDefinition& definition,
              : std::nullopt;
 }
 
-bool is_order_sensor(SensorIndex sensor) {
+bool is_shadowable_sensor(SensorIndex sensor) {
   return is_parameter_sensor(sensor) &&
-         get_parameter(sensor) == Parameter::kOrder;
+         get_parameter(sensor) >= Parameter::kOrder;
 }
 
 bool has_sensor(const PlantDefinition& definition, SensorIndex sensor) {
@@ -114,7 +114,7 @@ std::string get_sensor_name(const PlantDefinition& definition,
       is_parameter_sensor(sensor)
           ? kParameterNames[static_cast<std::size_t>(get_parameter(sensor))]
           : kSlotNames[sensor % kSensorSlotCount]);
-  if (is_order_sensor(sensor) &&
+  if (is_shadowable_sensor(sensor) &&
       find_sensor(definition, name, revision).value_or(sensor) <
           kFirstSlotSensor)
     name += kShadowedSuffix;

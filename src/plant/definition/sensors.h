@@ -46,6 +46,7 @@ ObjectIndex get_sensor_object(const PlantDefinition& definition,
 absl::Status validate_value(const PlantDefinition& definition,
                             SensorIndex sensor, const Value& value);
 
-bool is_order_sensor(SensorIndex sensor);
+// Whether a declared sensor may have the name of this implicit one.
+bool is_shadowable_sensor(SensorIndex sensor);
 
 }  // namespace twinwarp::plant

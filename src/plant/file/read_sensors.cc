@@ -97,7 +97,7 @@ void read_sensor(FieldReader& reader, SensorIndex index,
   const auto declared_name = reader.read_name();
   // See kShadowedSuffix.
   if (const auto other = find_sensor(plant, declared_name);
-      !declared_name.empty() && other && !is_order_sensor(*other)) {
+      !declared_name.empty() && other && !is_shadowable_sensor(*other)) {
     reader.add_error("name", "is already the name of a sensor or a parameter");
   }
   plant.sensor_names.append_name(declared_name);

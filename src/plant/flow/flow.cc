@@ -8,6 +8,7 @@
 #include "plant/flow/routing.h"
 #include "plant/flow/transfer_pauses.h"
 #include "plant/flow/transit_time.h"
+#include "plant/inventory/placement.h"
 #include "plant/resources/availability.h"
 #include "plant/resources/loans.h"
 #include "plant/tracking/tracking_hooks.h"
@@ -43,6 +44,8 @@ void receive_part(AnyStep auto& step, const Event& event,
     // Passing a copy keeps `arrival` in registers.
     Slot announced = arrival;
     apply_announcement(step, announced);
+    if (announced.part.id == PartId{})
+      return discard_withdrawn_arrival(step, announced.part, event.send_time);
     arrival = announced;
   }
   if (is_component_input(step, message.link)) {

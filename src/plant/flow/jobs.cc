@@ -5,6 +5,7 @@
 #include "absl/container/inlined_vector.h"
 #include "plant/flow/area_exits.h"
 #include "plant/flow/ideal_time.h"
+#include "plant/inventory/inventory_records.h"
 #include "plant/orders/orders.h"
 #include "plant/resources/availability.h"
 #include "plant/resources/loans.h"
@@ -225,9 +226,12 @@ PartId create_next_id(Step& step) {
   const bool reads_ids =
       step.has_type(ObjectType::kSource) &&
       step.get_plant().objects[step.get_index()].has_body_id_sensor;
-  return PartId::generate_id(
-      step.get_index(),
-      step.get_core().admitted_count + (reads_ids ? kUnreadSerialOffset : 0));
+  std::uint64_t offset = reads_ids ? kUnreadSerialOffset : 0;
+  if (step.get_core().has_tracking_flag(kHasSerialOffset)) [[unlikely]] {
+    offset += step.get_view().copy_record<SerialOffsetRecord>().offset;
+  }
+  return PartId::generate_id(step.get_index(),
+                             step.get_core().admitted_count + offset);
 }
 
 [[gnu::noinline]] Part create_part(Step& step, const PartId& id) {

@@ -14,6 +14,7 @@
 #include "plant/flow/jobs.h"
 #include "plant/flow/transfer_time.h"
 #include "plant/flow/transit_time.h"
+#include "plant/inventory/census.h"
 #include "plant/kpi/disagreement.h"
 #include "plant/kpi/observed_time.h"
 #include "plant/orders/orders.h"
@@ -195,6 +196,9 @@ bool is_stale_timer(const Event& event, MessageKind kind, const Core& core) {
   if (message.kind == MessageKind::kLocationUpdate ||
       message.kind == MessageKind::kLookup) {
     return handle_directory_message(step, event, message);
+  }
+  if (message.kind == MessageKind::kInventory) {
+    return handle_inventory_message(step, event.sender, message);
   }
   advance_clocks(step);
   dispatch_message(step, event, message);

@@ -40,8 +40,15 @@ PartTotals count_parts(const PlantDefinition& definition,
     if (state.get_core().has_condition(kHasOverrides))
       totals.estimated_object_count += state.count_records<EstimatedRecord>();
   }
-  visit_parts(snapshot, [&](ObjectIndex, const Slot& slot, Holding) {
+  // visit_parts omits the parts that were withdrawn in transit.
+  for (const Event& event : snapshot.pending_events) {
+    if (const std::optional<Slot> slot = find_part_in_transit(event))
+      totals.withdrawn += slot->part.unit_count;
+  }
+  visit_parts(snapshot, [&](ObjectIndex, const Slot& slot, Holding holding) {
     totals.present += slot.part.unit_count;
+    if (holding == Holding::kInTransit)
+      totals.withdrawn -= slot.part.unit_count;
   });
   return totals;
 }

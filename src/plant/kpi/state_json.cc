@@ -111,6 +111,10 @@ void add_parts(const PlantDefinition& plant, ObjectIndex object,
       part_count += expected->part_count;
     state.visit_records<InTransitRecord>(
         [&](std::uint32_t key, const InTransitRecord& record) {
+          if (record.identity.id == PartId{}) {
+            part_count -= std::min<std::uint64_t>(part_count, 1);
+            return;
+          }
           parts.push_back(convert_to_json(
               plant, create_location(object, decode_transit_record(key, record),
                                      Holding::kInTransit)));

@@ -195,7 +195,7 @@ void answer_order_query(Step& step, ObjectIndex source, Message message) {
   if (entry != nullptr && entry->location != kNoObject) {
     message.link = kOrderAttributes;
     // A forecast has the locations from the time of its fork.
-    if (has_directory(step)) step.send_message(entry->location, 0, message);
+    if (step.is_live()) step.send_message(entry->location, 0, message);
   } else if (departure == nullptr || !completes_order(*departure)) {
     return;
   }

@@ -58,6 +58,7 @@ void visit_parts(const Snapshot& snapshot, Visitor visit) {
           find_announcement(StateView(receiver->bytes), *slot);
       if (record != nullptr) assign_identity(*slot, record->identity);
     }
+    if (slot->part.id == PartId{}) continue;
     visit(event.receiver, *slot, Holding::kInTransit);
   }
 }

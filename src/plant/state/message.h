@@ -138,6 +138,8 @@ enum class MessageKind : std::uint8_t {
   // The reply of a closed gate.
   kFlowGateReply,
   kNeighborDownShare,
+  // See plant/inventory/inventory_records.h.
+  kInventory = 100,
 };
 
 struct Message {

@@ -122,6 +122,13 @@ enum class RecordKind : std::uint16_t {
   kSelectedOutput = 182,
   kDeferredRevocation = 183,
   kObservedTime = 190,
+  kInventory = 210,
+  kPlacement = 211,
+  kPartRequest = 212,
+  kCensusSchedule = 213,
+  kCensusParticipant = 214,
+  kSerialOffset = 215,
+  kPartClaim = 216,
 };
 
 }  // namespace twinwarp::plant

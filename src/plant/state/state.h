@@ -70,6 +70,8 @@ enum TrackingFlag : std::uint16_t {
   kHasOrders = 256,
   // A counter has surveyed it; see plant/estimation/observations.h.
   kIsInLine = 4096,
+  // It has a SerialOffsetRecord.
+  kHasSerialOffset = 16384,
 };
 
 struct Part {

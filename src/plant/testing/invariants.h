@@ -45,11 +45,15 @@ inline void check_capacities(const PlantDefinition& plant,
 inline void check_loans(const PlantDefinition& plant,
                         const Snapshot& snapshot) {
   std::int64_t count = 0;
-  visit_parts(snapshot, [&](ObjectIndex, const Slot& slot, Holding) {
+  visit_parts(snapshot, [&](ObjectIndex, const Slot& slot, Holding holding) {
+    if (holding == Holding::kInTransit) return;
     count += (slot.part.carrier_pool != kNoIndex) + (slot.vehicle != kNoIndex);
   });
   for (const Event& event : snapshot.pending_events) {
     const MessageKind kind = event.payload.decode<Message>().kind;
+    // A part that was withdrawn in transit keeps its carrier until it arrives.
+    if (const std::optional<Slot> slot = find_part_in_transit(event))
+      count += slot->part.carrier_pool != kNoIndex;
     count += kind == MessageKind::kLend || kind == MessageKind::kReturn;
   }
   for (const ObjectState& state : snapshot.objects) {

@@ -62,7 +62,8 @@ class RandomPlant {
     const int choice = draw_index(20);
     if (choice > 3) return draw_index(plant.sensors.size());
     return get_parameter_sensor(
-        object, static_cast<Parameter>(draw_index(kParameterNames.size())));
+        object, static_cast<Parameter>(draw_index(
+                    static_cast<std::size_t>(Parameter::kInventory))));
   }
 
   std::string draw_change(const PlantDefinition& plant, Parameter parameter) {

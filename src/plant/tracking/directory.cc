@@ -183,17 +183,6 @@ bool was_just_sent(const Step& step, const PartId& id) {
              }) != nullptr;
 }
 
-// Cancels the job: the timer finds nothing to do when it fires.
-std::optional<Slot> take_part(Step& step, const PartId& id) {
-  const auto position = find_position(step.get_view(), id);
-  if (!position || step.get_slot(*position).part.unit_count == 0) {
-    return std::nullopt;
-  }
-  Slot slot = step.remove_slot(*position);
-  if (slot.vehicle != kNoIndex) return_vehicle(step, slot);
-  return slot;
-}
-
 void replace_id(Step& step, const Slot& slot, PartId id,
                 std::optional<DepartureReason> reason) {
   const PartId former_id = slot.part.id;
@@ -271,6 +260,17 @@ void handle_directory_message(Step& step, const Event& event,
 
 bool holds_part(const StateView& state, const PartId& id) {
   return find_position(state, id) || find_component(state, id) != nullptr;
+}
+
+// Cancels the job: the timer finds nothing to do when it fires.
+std::optional<Slot> take_part(Step& step, const PartId& id) {
+  const auto position = find_position(step.get_view(), id);
+  if (!position || step.get_slot(*position).part.unit_count == 0) {
+    return std::nullopt;
+  }
+  Slot slot = step.remove_slot(*position);
+  if (slot.vehicle != kNoIndex) return_vehicle(step, slot);
+  return slot;
 }
 
 bool is_awaiting_identity(const Step& step) {

@@ -32,6 +32,9 @@ void handle_directory_message(Step& step, const Event& event,
 // Whether the part `id` is in a slot or awaits assembly.
 bool holds_part(const StateView& state, const PartId& id);
 
+// Removes the part `id` from its slot, if it has one.
+std::optional<Slot> take_part(Step& step, const PartId& id);
+
 // Handles kAnnouncement.
 void announce_part(Step& step, const Event& event, const Message& message);
 

@@ -41,14 +41,15 @@ enum class Discrepancy : std::uint64_t {
   kLastingDebt,
   kUnexpectedWork,
   kExcessReadings,
+  kManualCorrection,
 };
-inline constexpr std::array<std::string_view, 16> kDiscrepancyNames = {
-    "relocated",      "adopted",          "displaced",
-    "unknown_id",     "early_completion", "missing_completion",
-    "occupancy",      "rejected_change",  "exchanged",
-    "shipped_id",     "unaccounted",      "unconfirmed_passage",
-    "counter_jump",   "lasting_debt",     "unexpected_work",
-    "excess_readings"};
+inline constexpr std::array<std::string_view, 17> kDiscrepancyNames = {
+    "relocated",       "adopted",          "displaced",
+    "unknown_id",      "early_completion", "missing_completion",
+    "occupancy",       "rejected_change",  "exchanged",
+    "shipped_id",      "unaccounted",      "unconfirmed_passage",
+    "counter_jump",    "lasting_debt",     "unexpected_work",
+    "excess_readings", "manual_correction"};
 
 // The count and the last of the disagreements between sensors and the model.
 struct DiscrepancyRecord {
@@ -599,7 +600,8 @@ struct Identity {
 };
 
 // On a transfer: the current identity of the part in a pending event. From
-// model version 4 on, the key is that of encode_transit_key.
+// model version 4 on, the key is that of encode_transit_key. The ID of
+// `identity` is zero if the part has been withdrawn.
 struct InTransitRecord {
   static constexpr RecordKind kKind = RecordKind::kInTransit;
 

@@ -104,6 +104,7 @@ def list_requests(plant, at):
         ("POST", "/api/v2/write", "", "", f"weld status=4 {at}".encode()),
         ("POST", "/v1/orders", "", "", {"orders": [order]}),
         ("POST", "/v1/changes", "", "", stop),
+        ("POST", "/v1/inventory", "", "", {"objects": {"seal": []}}),
         ("POST", "/v1/plant", "", "dry_run=true", plant),
         ("POST", "/v1/scenarios", "", "", stop | {"horizon": "1m", "at": at}),
         ("POST", "/v1/cluster", "", "", b""),

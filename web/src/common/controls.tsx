@@ -21,12 +21,15 @@ export function Button(
   );
 }
 
-export function ActionError({ error }: Pick<Action, "error">): VNode {
+export function ActionError({
+  error,
+  forbiddenText = "This token is read-only. What-ifs need the role plan.",
+}: Pick<Action, "error"> & { forbiddenText?: string }): VNode {
   if (error?.status === 403) {
     return (
       <p class="row">
         <span class="error" role="alert">
-          This token is read-only. What-ifs need the role plan.
+          {forbiddenText}
         </span>
         <Button onClick={() => signOut()}>Use another token</Button>
       </p>

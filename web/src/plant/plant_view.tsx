@@ -19,6 +19,11 @@ import type { ClusterStatus, MapAnswer, PartAnswer } from "../data/types";
 import type { Resource } from "../data/use_resource";
 import { AlarmCard } from "./alarm_card";
 import { BodyPanel } from "./body_panel";
+import {
+  BodyCorrectionCard,
+  ContentsCard,
+  InventoryCard,
+} from "./correction_cards";
 import { DiagnosticsCard } from "./diagnostics_card";
 import { KpiPanel } from "./kpi_panel";
 import { createMapState, type MapState } from "./map_state";
@@ -202,9 +207,13 @@ export function PlantView(props: {
           <>
             <ObjectPanel name={name} history={history} selection={selection} />
             <StatusHistory name={name} selection={selection} />
+            {!selection.time && <ContentsCard key={name} object={name} />}
           </>
         ) : kind === "body" ? (
-          <BodyPanel id={name} body={body} />
+          <>
+            <BodyPanel id={name} body={body} />
+            {!selection.time && <BodyCorrectionCard key={name} id={name} />}
+          </>
         ) : areaName && !area ? (
           <ErrorMessage
             message={`The plant has no area named "${areaName}" at this time.`}
@@ -224,6 +233,7 @@ export function PlantView(props: {
             />
             <KpiPanel area={areaName} selection={selection} />
             {!areaName && <DiagnosticsCard selection={selection} />}
+            {!areaName && !selection.time && <InventoryCard />}
           </>
         )}
       </aside>

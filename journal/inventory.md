@@ -1,0 +1,42 @@
+# Inventories and manual corrections
+
+## Problem
+
+An inventory names bodies by ID, and the model may have such a body anywhere. No cut may have an ID twice. Only a plant with readers has a
+directory that follows its parts, and a plant that uses no inventories must not pay for them.
+
+## Options
+
+Only the last was built; the others were rejected on paper.
+
+| Option | Why not |
+|---|---|
+| The API looks the bodies up at the commit point | They move before the request takes effect, and a replay of other readings could give duplicates |
+| Every plant keeps the directory | One more zero-delay event, usually to another node, for each hand-off |
+| One reading for each object, as for `watch` | 60,000 logged readings for each ID on the reference plant |
+| A census that freezes all objects | Three broadcasts, and a check in each hand-off. The searches of gates move parts without that check. |
+| A census in an instant without other events | Chosen |
+
+## The census
+
+Readings register each ID at its home object. 1 ns later, the first object broadcasts through a tree of two levels, and each object sends the IDs of its parts to their homes.
+
+Events are ordered by depth within an instant, so a depth is a barrier for the whole plant without any reply. All other activity of an instant starts at depth 0, and
+advances the clocks of its object. An object that finds its clocks at the present, or that is locked, therefore aborts the census, which is repeated after 2, 4, 8, ... ns.
+The readings precede the request's time by 1 µs, which leaves room for nine attempts.
+
+| Depth | Step |
+|---|---|
+| 0 to 2 | Broadcast |
+| 3 | Homes learn the holders; the first object learns of busy ones |
+| 4, 5 | Broadcast of an abort |
+| 6 to 8 | Homes send claims, holders send copies |
+| 9 | Holders release the claimed parts; listed objects withdraw their unlisted parts and place the others |
+
+At first, holders released their parts at depth 7. The property test found the flaw at seed 139: an emptied station granted a credit before depth 9, and then held two parts.
+
+Delivered parts wait in records until depth 9. In slots they would grow a station's ring beyond one slot, which would keep it off the specialized handlers for good.
+
+A part in transit is a pending event, which a handler cannot cancel. Its `InTransitRecord` gets the ID zero: queries count it as withdrawn, and it is dropped on arrival.
+
+The only additions to the usual paths are a flag test where a source numbers a part, and a comparison when an announced part reaches a transfer.

@@ -1,0 +1,79 @@
+#include "formats/csv/inventory_csv.h"
+
+#include <fmt/format.h>
+
+#include <map>
+
+#include "base/status.h"
+#include "formats/csv/csv_table.h"
+#include "formats/parse_number.h"
+#include "plant/state/part_id.h"
+
+namespace twinwarp {
+namespace {
+
+std::optional<std::size_t> find_location_column(const CsvHeader& header) {
+  return header.find_column({"object", "location", "station"});
+}
+
+// A column "ID" beside one of the others may number the rows.
+std::optional<std::size_t> find_body_column(const CsvHeader& header) {
+  return header.find_column({"body_id", "vin", "id", "body", "part"});
+}
+
+}  // namespace
+
+absl::StatusOr<std::vector<plant::InventoryRow>> parse_inventory_csv(
+    std::string_view text) {
+  const auto found = find_csv_header(
+      text,
+      [](const CsvHeader& row) {
+        return find_location_column(row) && find_body_column(row);
+      },
+      "the columns object and id");
+  if (!found.ok()) return absl::InvalidArgumentError(found.status().message());
+  CsvHeader header = *found;
+  const std::size_t object_column = find_location_column(header).value_or(0);
+  const std::size_t id_column = find_body_column(header).value_or(0);
+  const auto position_column = header.find_column({"position"});
+  header.is_valid_row = [&](const CsvRow& row) {
+    return plant::PartId::parse_text(row.get_cell(id_column)).has_value() &&
+           !row.get_cell(object_column).empty();
+  };
+  std::multimap<std::uint64_t, plant::InventoryRow> sorted_rows;
+  absl::Status status;
+  TWINWARP_RETURN_IF_ERROR(read_csv_rows(text, header, [&](const CsvRow& row) {
+    if (!status.ok() || sorted_rows.size() > plant::kMaxInventoryRowCount)
+      return;
+    plant::InventoryRow entry = {fmt::format("row {}", row.number),
+                                 std::string(row.get_cell(object_column))};
+    if (!row.get_cell(id_column).empty()) entry.id = row.get_cell(id_column);
+    std::optional<std::uint64_t> position = 0;
+    if (position_column && entry.id) {
+      position =
+          parse_exact_number<std::uint64_t>(row.get_cell(*position_column));
+    }
+    if (row.cells.size() > header.row.column_count) {
+      status = absl::InvalidArgumentError(entry.label +
+                                          ": has more cells than the header");
+    } else if (!position) {
+      status = absl::InvalidArgumentError(
+          fmt::format("{}: \"{:.40}\" is not a non-negative integer",
+                      header.describe_cell(row.number, *position_column),
+                      row.get_cell(*position_column)));
+    } else {
+      sorted_rows.emplace(*position, std::move(entry));
+    }
+  }));
+  TWINWARP_RETURN_IF_ERROR(status);
+  if (sorted_rows.empty()) {
+    return absl::InvalidArgumentError(fmt::format(
+        "the table has no row below its header in row {}", header.row.number));
+  }
+  std::vector<plant::InventoryRow> rows;
+  rows.reserve(sorted_rows.size());
+  for (auto& entry : sorted_rows) rows.push_back(std::move(entry.second));
+  return rows;
+}
+
+}  // namespace twinwarp

@@ -1,0 +1,266 @@
+#include "plant/inventory/census.h"
+
+#include <algorithm>
+
+#include "plant/inventory/placement.h"
+#include "plant/tracking/directory.h"
+#include "plant/tracking/tracking_hooks.h"
+
+namespace twinwarp::plant {
+namespace {
+
+constexpr ObjectIndex kCensusRoot = 0;
+constexpr ObjectIndex kCensusGroupSize = 1024;
+constexpr std::uint32_t kMaxBackoffExponent = 40;
+
+// Events are ordered by depth within an instant, so a depth is a barrier for
+// the whole plant. kCensus has depth 2, and its abort has depth 5.
+constexpr std::uint32_t kClaimDepth = 6;
+// After kClaim and kDelivery.
+constexpr std::uint32_t kPlacementDepth = kClaimDepth + 3;
+
+void send_to_home(Step& step, InventoryStep purpose, const PartId& id,
+                  bool flag = false) {
+  send_inventory_message(step, get_home_object(step.get_plant(), id), purpose,
+                         {.flag = flag, .part = {.id = id}});
+}
+
+void request_placement(Step& step, const PartId& id, bool is_in_inventory) {
+  step.append_record(PlacementRecord{.slot = {.part = {.id = id}},
+                                     .is_in_inventory = is_in_inventory});
+  send_to_home(step, InventoryStep::kRequest, id);
+}
+
+template <typename Predicate>
+void cancel_placements(Step& step, Predicate is_match) {
+  for (const auto& record : extract_records<PlacementRecord>(step, is_match))
+    send_to_home(step, InventoryStep::kCancellation, record.slot.part.id);
+}
+
+void cancel_inventory(Step& step) {
+  step.erase_all_records<InventoryRecord>();
+  cancel_placements(step, [](const PlacementRecord& record) {
+    return record.is_in_inventory != 0;
+  });
+}
+
+// Rejects an inventory that lacks readings, and whatever exceeds the capacity.
+void reject_infeasible_placements(Step& step) {
+  if (const auto* const found = step.get_view().find_record<InventoryRecord>();
+      found != nullptr && (found->received_count != found->expected_count ||
+                           found->expected_count > step.get_capacity() ||
+                           !can_list_all_parts(step.get_view()))) {
+    cancel_inventory(step);
+    record_discrepancy(step, Discrepancy::kRejectedChange);
+  }
+  const StateView state = step.get_view();
+  const auto* const inventory = state.find_record<InventoryRecord>();
+  const bool replaces_contents = inventory != nullptr;
+  std::uint64_t part_count =
+      replaces_contents
+          ? inventory->expected_count
+          : state.get_core().part_count +
+                state.copy_record<ExpectedArrivalRecord>().part_count;
+  std::vector<PartId> rejected_ids;
+  cancel_placements(step, [&](const PlacementRecord& record) {
+    const PartId& id = record.slot.part.id;
+    if (record.is_in_inventory != 0 ||
+        (!replaces_contents && holds_part(state, id)) ||
+        ++part_count <= step.get_capacity())
+      return false;
+    rejected_ids.push_back(id);
+    return true;
+  });
+  for (const PartId& id : rejected_ids)
+    record_discrepancy(step, Discrepancy::kRejectedChange, id);
+}
+
+void schedule_census(Step& step, std::uint32_t abort_count) {
+  Time& start_time = step.upsert_record<CensusScheduleRecord>().start_time;
+  if (start_time >= step.get_time() + 1) return;
+  const Duration delay = Duration{1}
+                         << std::min(abort_count, kMaxBackoffExponent);
+  start_time = step.get_time() + delay;
+  send_inventory_message(step, kCensusRoot, InventoryStep::kStart,
+                         {.number = abort_count}, delay);
+}
+
+// Sends `message` to each `stride`th object from this one to before `end`.
+void broadcast_census_message(Step& step, InventoryStep purpose,
+                              const Message& message, std::size_t end,
+                              ObjectIndex stride) {
+  end = std::min(end, step.get_plant().objects.size());
+  for (ObjectIndex object = step.get_index(); object < end; object += stride)
+    send_inventory_message(step, object, purpose, message);
+}
+
+void broadcast_census(Step& step, const Message& message) {
+  broadcast_census_message(step, InventoryStep::kRelay, message, SIZE_MAX,
+                           kCensusGroupSize);
+}
+
+void abort_census(Step& step, std::uint32_t abort_count) {
+  if (std::exchange(step.upsert_record<CensusScheduleRecord>().abort_time,
+                    step.get_time()) == step.get_time())
+    return;
+  broadcast_census(step, {.flag = true});
+  schedule_census(step, abort_count + 1);
+}
+
+void join_census(Step& step) {
+  if (step.get_view().find_record<CensusParticipantRecord>() != nullptr) return;
+  step.append_record(CensusParticipantRecord{});
+  send_inventory_message(step, step.get_index(), InventoryStep::kTick);
+}
+
+// Whatever else happens in this instant has begun at depth 0, at an object
+// whose clocks it has advanced.
+void answer_census(Step& step, std::uint32_t abort_count) {
+  const Core& core = step.get_core();
+  if (core.updated_at == step.get_time() || core.has_tracking_flag(kIsLocked)) {
+    return send_inventory_message(step, kCensusRoot, InventoryStep::kBusy,
+                                  {.number = abort_count});
+  }
+  for (const PartId& id : list_part_ids(step.get_view()))
+    send_to_home(step, InventoryStep::kPresence, id);
+  const StateView state = step.get_view();
+  if (state.find_record<InventoryRecord>() == nullptr &&
+      state.find_record<PlacementRecord>() == nullptr &&
+      state.find_record<PartRequestRecord>() == nullptr)
+    return;
+  reject_infeasible_placements(step);
+  join_census(step);
+}
+
+// No object holds the ID of `request`.
+void serve_absent_part(Step& step, const PartRequestRecord& request) {
+  const PartId& id = request.id;
+  // The directory may have reserved the ID for a reader.
+  if (request.is_removal != 0 ||
+      step.get_view().find_record_by_id<DirectoryRecord>(id) != nullptr) {
+    return send_inventory_message(step, request.requester,
+                                  InventoryStep::kRejection,
+                                  {.part = {.id = id}});
+  }
+  if (const auto* const departure =
+          step.get_view().find_record_by_id<DepartureRecord>(id)) {
+    // The body counts as one job, as when a reader sees it again.
+    if (departure->reason == DepartureReason::kShipped) {
+      step.send_message(departure->object, 0,
+                        {.kind = MessageKind::kRecall, .part = {.id = id}});
+    }
+    step.erase_record(departure);
+  }
+  if (id.is_generated() && id.get_origin() < step.get_plant().objects.size()) {
+    send_inventory_message(step, id.get_origin(),
+                           InventoryStep::kSerialReservation,
+                           {.part = {.id = id}});
+  }
+  send_inventory_message(step, request.requester, InventoryStep::kDelivery,
+                         {.flag = true, .part = {.id = id}});
+}
+
+void serve_part_requests(Step& step) {
+  for (const PartRequestRecord& request : extract_records<PartRequestRecord>(
+           step, [](const PartRequestRecord&) { return true; })) {
+    if (request.census_time != step.get_time()) {
+      serve_absent_part(step, request);
+    } else if (request.is_removal != 0 || request.holder != request.requester) {
+      send_inventory_message(step, request.holder, InventoryStep::kClaim,
+                             {.flag = request.is_removal != 0,
+                              .number = request.requester,
+                              .part = {.id = request.id}});
+    }
+  }
+}
+
+void handle_census_tick(Step& step) {
+  if (step.get_view().find_record<CensusParticipantRecord>() == nullptr) return;
+  if (step.get_depth() == kClaimDepth) serve_part_requests(step);
+  if (step.get_depth() < kPlacementDepth)
+    return send_inventory_message(step, step.get_index(), InventoryStep::kTick);
+  step.erase_all_records<CensusParticipantRecord>();
+  place_parts(step);
+}
+
+void update_part_request(Step& step, ObjectIndex sender, InventoryStep purpose,
+                         const Message& message) {
+  const PartId& id = message.part.id;
+  const auto* const found =
+      step.get_view().find_record_by_id<PartRequestRecord>(id);
+  if (purpose == InventoryStep::kRequest) {
+    (found != nullptr ? step.modify_record(found)
+                      : step.append_record(PartRequestRecord{})) = {
+        .id = id, .requester = sender, .is_removal = message.flag};
+  } else if (found == nullptr) {
+    // Nobody has asked for this part.
+  } else if (purpose == InventoryStep::kPresence) {
+    PartRequestRecord& request = step.modify_record(found);
+    request.holder = sender;
+    request.census_time = step.get_time();
+  } else if (found->requester == sender && found->is_removal == 0) {
+    step.erase_record(found);
+  }
+}
+
+}  // namespace
+
+void request_correction(Step& step, const PartCorrection& correction) {
+  if (!step.is_live()) return;
+  if (correction.parameter == Parameter::kRemovePart) {
+    send_to_home(step, InventoryStep::kRequest, correction.id, true);
+  } else if (correction.parameter == Parameter::kMovePart) {
+    request_placement(step, correction.id, false);
+  } else if (correction.id == PartId{}) {
+    cancel_inventory(step);
+    step.append_record(InventoryRecord{step.get_time(), correction.part_count});
+  } else {
+    const auto* const inventory =
+        step.get_view().find_record<InventoryRecord>();
+    if (inventory == nullptr || inventory->reading_time != step.get_time() ||
+        inventory->received_count == inventory->expected_count)
+      return;
+    ++step.modify_record(inventory).received_count;
+    return request_placement(step, correction.id, true);
+  }
+  send_inventory_message(step, kCensusRoot, InventoryStep::kSchedule);
+}
+
+void handle_inventory_message(Step& step, ObjectIndex sender,
+                              const Message& message) {
+  if (!step.is_live()) return;
+  switch (const auto purpose = static_cast<InventoryStep>(message.link)) {
+    case InventoryStep::kRequest:
+    case InventoryStep::kCancellation:
+    case InventoryStep::kPresence:
+      return update_part_request(step, sender, purpose, message);
+    case InventoryStep::kSchedule:
+      return schedule_census(step, 0);
+    case InventoryStep::kStart:
+      return broadcast_census(step, message);
+    case InventoryStep::kBusy:
+      return abort_census(step, message.number);
+    case InventoryStep::kRelay:
+      return broadcast_census_message(step, InventoryStep::kCensus, message,
+                                      step.get_index() + kCensusGroupSize, 1);
+    case InventoryStep::kCensus:
+      return message.flag ? step.erase_all_records<CensusParticipantRecord>()
+                          : answer_census(step, message.number);
+    case InventoryStep::kTick:
+      return handle_census_tick(step);
+    case InventoryStep::kClaim:
+      answer_claim(step, message);
+      return join_census(step);
+    case InventoryStep::kDelivery:
+      return store_delivery(step, message);
+    case InventoryStep::kRejection:
+      return record_discrepancy(step, Discrepancy::kRejectedChange,
+                                message.part.id);
+    case InventoryStep::kSerialReservation:
+      return reserve_serial_number(step, message.part.id.get_serial_number());
+    case InventoryStep::kCarrierLoan:
+      return record_carrier_loan(step);
+  }
+}
+
+}  // namespace twinwarp::plant

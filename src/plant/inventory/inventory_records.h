@@ -1,0 +1,133 @@
+#pragma once
+
+// The state and the messages of inventories and manual corrections.
+
+#include <vector>
+
+#include "plant/state/step.h"
+
+namespace twinwarp::plant {
+
+// On an object whose contents are to be replaced.
+struct InventoryRecord {
+  static constexpr RecordKind kKind = RecordKind::kInventory;
+
+  Time reading_time = 0;
+  std::uint32_t expected_count = 0;
+  std::uint32_t received_count = 0;
+};
+
+// On the object that is to hold slot.part.id, in the order of the readings.
+struct PlacementRecord {
+  static constexpr RecordKind kKind = RecordKind::kPlacement;
+
+  enum class Delivery : std::uint32_t { kNone, kMoved, kAdopted };
+
+  // With kAdopted, a unit_count of 0 means that only the ID is known.
+  Slot slot{};
+  Delivery delivery = Delivery::kNone;
+  std::uint32_t is_in_inventory = 0;
+};
+
+// On the home object of `id`. The last request for an ID replaces the others.
+struct PartRequestRecord {
+  static constexpr RecordKind kKind = RecordKind::kPartRequest;
+
+  PartId id;
+  ObjectIndex requester = kNoObject;
+  // As of the census at `census_time`.
+  ObjectIndex holder = kNoObject;
+  Time census_time = kMinTime;
+  std::uint64_t is_removal = 0;
+};
+
+// On the holder of a requested part, until it releases that part.
+struct PartClaimRecord {
+  static constexpr RecordKind kKind = RecordKind::kPartClaim;
+
+  PartId id;
+  std::uint64_t is_removal = 0;
+};
+
+// On the object that starts each census.
+struct CensusScheduleRecord {
+  static constexpr RecordKind kKind = RecordKind::kCensusSchedule;
+
+  Time start_time = kMinTime;
+  Time abort_time = kMinTime;
+};
+
+// On an object with requests or claims, during a census that has not been
+// aborted.
+struct CensusParticipantRecord {
+  static constexpr RecordKind kKind = RecordKind::kCensusParticipant;
+
+  std::uint64_t reserved = 0;
+};
+
+// The serial numbers that an object skips, because adopted parts have them.
+struct SerialOffsetRecord {
+  static constexpr RecordKind kKind = RecordKind::kSerialOffset;
+
+  std::uint64_t offset = 0;
+};
+
+// Message::link of MessageKind::kInventory. The values are stored.
+enum class InventoryStep : std::uint16_t {
+  // To the home object of the ID of `part`. `flag` asks for its removal.
+  kRequest,
+  kCancellation,
+  // To the first object. `number` counts the aborted attempts.
+  kSchedule,
+  kStart,
+  kBusy,
+  // To the first object of a group, and from there to each member. With `flag`,
+  // the census is aborted.
+  kRelay,
+  kCensus,
+  // To the object itself; advances the event depth.
+  kTick,
+  // To the home object: the sender has `part`.
+  kPresence,
+  // To the holder: send a copy of `part` to the object `number`, unless `flag`
+  // asks for its removal.
+  kClaim,
+  // To the requester. With `flag`, `part` is to be adopted.
+  kDelivery,
+  kRejection,
+  // To the origin of the generated ID of an adopted `part`.
+  kSerialReservation,
+  // To a pool: an adopted or moved part is on one of its carriers.
+  kCarrierLoan,
+};
+
+inline void send_inventory_message(Step& step, ObjectIndex receiver,
+                                   InventoryStep purpose, Message message = {},
+                                   Duration delay = 0) {
+  message.kind = MessageKind::kInventory;
+  message.link = static_cast<std::uint16_t>(purpose);
+  step.send_message(receiver, delay, message);
+}
+
+// Erases and returns the records for which is_match(record) holds. Unlike
+// Step::erase_records, it erases adjacent ones together.
+template <typename Record, typename Predicate>
+std::vector<Record> extract_records(Step& step, Predicate is_match) {
+  std::vector<Record> records;
+  std::vector<std::pair<std::size_t, std::size_t>> ranges;
+  const StateView state = step.get_view();
+  state.visit_records<Record>([&](std::uint32_t, const Record& record) {
+    if (!is_match(record)) return;
+    records.push_back(record);
+    const std::size_t offset = state.get_offset(&record);
+    if (ranges.empty() ||
+        ranges.back().second + sizeof(RecordHeader) + sizeof(Record) != offset)
+      ranges.emplace_back(offset, offset);
+    ranges.back().second = offset;
+  });
+  for (; !ranges.empty(); ranges.pop_back())
+    step.erase_record_range(ranges.back().first, ranges.back().second);
+  return records;
+}
+
+}  // namespace twinwarp::plant

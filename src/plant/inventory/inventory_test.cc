@@ -1,0 +1,336 @@
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "kernel/random_schedule.h"
+#include "plant/inventory/inventory_request.h"
+#include "plant/testing/invariants.h"
+#include "plant/testing/random_plant.h"
+#include "plant/testing/test_plant.h"
+
+namespace twinwarp::plant {
+namespace {
+
+using nlohmann::json;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+absl::StatusOr<InventoryReadings> convert_objects(const PlantDefinition& plant,
+                                                  const json& objects,
+                                                  Duration time) {
+  const auto rows = list_inventory_rows(objects);
+  if (!rows.ok()) return rows.status();
+  return convert_inventory(plant, *rows, kTestStartTime + time,
+                           [&](ObjectIndex object) {
+                             return plant.objects[object].parameters.capacity;
+                           });
+}
+
+void load_inventory(TestPlant& plant, Duration time, const json& objects) {
+  plant.add_readings(
+      unwrap_result(convert_objects(plant.get_definition(), objects, time))
+          .readings);
+  plant.run_until(time);
+}
+
+void correct_part(TestPlant& plant, Duration time, const json& change) {
+  plant.add_readings({unwrap_result(convert_part_change(
+      plant.get_definition(), change, kTestStartTime + time, 0))});
+  plant.run_until(time);
+}
+
+std::vector<std::string> list_ids(const TestPlant& plant,
+                                  std::string_view object) {
+  std::vector<std::string> ids;
+  const json state = plant.get_state(object);
+  for (const json& part : state["parts"]) ids.push_back(part["id"]);
+  return ids;
+}
+
+// Components that await assembly are not bodies.
+json list_contents(const TestPlant& plant) {
+  const PlantDefinition& definition = plant.get_definition();
+  json objects = json::object();
+  for (const ObjectDefinition& object : definition.objects) {
+    if (has_parameter(object, Parameter::kInventory))
+      objects[std::string(object.name)] = json::array();
+  }
+  visit_parts(plant.take_snapshot(),
+              [&](ObjectIndex object, const Slot& slot, Holding holding) {
+                const std::string name(definition.objects[object].name);
+                if (holding != Holding::kComponent && objects.contains(name))
+                  objects[name].push_back(slot.part.id.format_text());
+              });
+  return objects;
+}
+
+TestPlant create_store_line(std::string_view sensors = "") {
+  return TestPlant(format_plant_file(
+      R"({"name":"in","type":"source","interval":"10m","next":["link"]},
+         {"name":"link","type":"transfer","capacity":3,"travel_time":"5m","next":["store"]},
+         {"name":"store","type":"buffer","capacity":3,"next":["weld"]},
+         {"name":"weld","type":"station","cycle_time":"1h","next":["out"]},
+         {"name":"out","type":"sink"})",
+      sensors, R"("colors":{"red":1,"blue":1,"white":1,"black":1},)"));
+}
+
+TEST(InventoryTest, ReordersMovesAdoptsAndWithdraws) {
+  TestPlant plant = create_store_line();
+  plant.run_until(46 * kMinute);
+  ASSERT_THAT(list_ids(plant, "store"), ElementsAre("P0-1", "P0-2", "P0-3"));
+  const json color = plant.get_state("weld")["parts"][0]["color"];
+
+  load_inventory(plant, 47 * kMinute, {{"store", {"P0-3", "VIN1", "P0-0"}}});
+
+  EXPECT_THAT(list_ids(plant, "store"), ElementsAre("P0-3", "VIN1", "P0-0"));
+  EXPECT_THAT(list_ids(plant, "weld"), IsEmpty());
+  EXPECT_EQ(plant.get_state("store")["parts"][2]["color"], color);
+  EXPECT_EQ(plant.get_totals().adopted, 1);
+  EXPECT_EQ(plant.get_totals().withdrawn, 2);
+  EXPECT_EQ(plant.get_last_discrepancy("store"), "manual_correction");
+  EXPECT_THAT(list_ids(plant.run_until(48 * kMinute), "weld"),
+              ElementsAre("P0-3"));
+}
+
+TEST(InventoryTest, SourceSkipsAdoptedSerialNumbers) {
+  TestPlant plant = create_store_line();
+  load_inventory(plant, kMinute, {{"store", {"P0-0", "P0-2"}}});
+  EXPECT_THAT(list_ids(plant.run_until(11 * kMinute), "link"),
+              ElementsAre("P0-3"));
+  EXPECT_THAT(list_ids(plant.run_until(21 * kMinute), "link"),
+              ElementsAre("P0-4"));
+}
+
+TEST(InventoryTest, RemovedPartInTransitNeverArrives) {
+  TestPlant plant = create_store_line();
+  correct_part(plant, 11 * kMinute, {{"part", "P0-0"}, {"remove", true}});
+  for (const Duration time : {11 * kMinute, 19 * kMinute}) {
+    plant.run_until(time);
+    EXPECT_EQ(plant.count_held("link") + plant.count_held("weld"), 0);
+    EXPECT_EQ(plant.get_totals().withdrawn, 1);
+    EXPECT_EQ(plant.get_totals().present, 0);
+  }
+  correct_part(plant, 19 * kMinute + kSecond,
+               {{"part", "P0-0"}, {"move_to", "weld"}});
+  EXPECT_THAT(list_ids(plant, "weld"), ElementsAre("P0-0"));
+}
+
+TEST(InventoryTest, RejectsMoveToFullObjectAndRemovalOfUnknownPart) {
+  TestPlant plant = create_store_line();
+  const json contents = list_contents(plant.run_until(46 * kMinute));
+  correct_part(plant, 47 * kMinute, {{"part", "P0-2"}, {"move_to", "weld"}});
+  correct_part(plant, 48 * kMinute, {{"part", "VIN9"}, {"remove", true}});
+  EXPECT_EQ(list_contents(plant), contents);
+  EXPECT_EQ(plant.get_last_discrepancy("weld"), "rejected_change");
+  EXPECT_EQ(plant.get_last_discrepancy("in"), "rejected_change");
+}
+
+// The first census coincides with the hand-off of the requested part.
+TEST(InventoryTest, CensusWaitsForAnInstantWithoutOtherEvents) {
+  TestPlant plant = create_store_line();
+  correct_part(plant, 15 * kMinute + kCorrectionLeadTime - 1,
+               {{"part", "P0-0"}, {"move_to", "store"}});
+  EXPECT_THAT(list_ids(plant, "store"), ElementsAre("P0-0"));
+  EXPECT_THAT(list_ids(plant, "weld"), IsEmpty());
+  EXPECT_EQ(plant.get_totals().entered, 1);
+}
+
+TEST(InventoryTest, RejectsInventoryThatLacksAReading) {
+  TestPlant plant = create_store_line();
+  const json contents = list_contents(plant.run_until(46 * kMinute));
+  auto inventory = unwrap_result(
+      convert_objects(plant.get_definition(),
+                      {{"store", json::array({"A", "B"})}}, 47 * kMinute));
+  inventory.readings.pop_back();
+  plant.add_readings(inventory.readings);
+  EXPECT_EQ(list_contents(plant.run_until(47 * kMinute)), contents);
+  EXPECT_EQ(plant.get_last_discrepancy("store"), "rejected_change");
+}
+
+TEST(InventoryTest, ReaderConfirmsALoadedBody) {
+  TestPlant plant =
+      create_store_line(R"({"name":"id","object":"weld","kind":"body_id"})");
+  load_inventory(plant, kMinute, json::parse(R"({"store":["A","B"]})"));
+  plant.add_reading(2 * kMinute, "id", std::string("A"));
+  plant.run_until(3 * kMinute);
+  EXPECT_THAT(list_ids(plant, "weld"), ElementsAre("A"));
+  EXPECT_THAT(list_ids(plant, "store"), ElementsAre("B"));
+  EXPECT_EQ(plant.get_totals().entered, 2);
+}
+
+TEST(InventoryTest, AdoptedBodyGetsTheAttributesOfItsOrder) {
+  TestPlant plant = create_store_line();
+  plant.add_changes(R"({"orders":[{"id":"A","sequence":1,"color":"black"},
+      {"id":"B","sequence":2,"color":"white"},{"id":"C","sequence":3}]})");
+  load_inventory(plant, kMinute, json::parse(R"({"store":["A","B"]})"));
+  plant.run_until(11 * kMinute);
+  EXPECT_EQ(plant.get_state("weld")["parts"][0]["color"], "black");
+  EXPECT_EQ(plant.get_state("store")["parts"][0]["color"], "white");
+  EXPECT_THAT(list_ids(plant, "link"), ElementsAre("C"));
+}
+
+TEST(InventoryTest, ErrorsNameTheRow) {
+  const TestPlant plant = create_store_line();
+  for (const auto& [objects, expected] :
+       std::vector<std::pair<const char*, const char*>>{
+           {R"({"shed":["A"]})",
+            R"(objects.shed[0]: object="shed": no object)"},
+           {R"({"store":["A","B"],"weld":["B"]})",
+            R"(objects.weld[0]: id="B": repeats objects.store[1])"},
+           {R"({"weld":["A","B"]})", R"(weld[1]: id="B": exceeds capacity=1)"},
+           {R"({"weld":["A B"]})", R"(weld[0]: id="A B": must be a body ID)"},
+           {R"({"out":["A"]})", "type sink holds no bodies"},
+           {R"({"weld":"A"})", "must be an array"},
+           {"{}", "at least one object"}}) {
+    EXPECT_THAT(
+        convert_objects(plant.get_definition(), json::parse(objects), kMinute)
+            .status()
+            .ToString(),
+        HasSubstr(expected));
+  }
+}
+
+// Few different IDs make repetitions and generated ones that exist common.
+std::string draw_body_id(RandomPlant& random) {
+  return random.draw_index(2) == 0 ? fmt::format("VIN{}", random.draw_index(12))
+                                   : fmt::format("P{}-{}", random.draw_index(4),
+                                                 random.draw_index(20));
+}
+
+// Most requests have their readings or their first census at a whole second,
+// where other events are common.
+std::vector<Reading> draw_corrections(RandomPlant& random,
+                                      const PlantDefinition& plant) {
+  std::vector<Reading> readings;
+  for (int second = 1; second < 60; second += 1 + random.draw_index(3)) {
+    const Duration time =
+        second * kSecond + kCorrectionLeadTime - random.draw_index(3);
+    json objects = json::object();
+    for (int count = random.draw_index(6); count > 0; --count) {
+      objects[fmt::format("o{}", 2 + random.draw_index(13))].push_back(
+          draw_body_id(random));
+    }
+    if (const auto inventory = convert_objects(plant, objects, time);
+        inventory.ok()) {
+      std::ranges::copy(inventory->readings, std::back_inserter(readings));
+    }
+    json change = {{"part", draw_body_id(random)}};
+    if (random.draw_index(2) == 0) {
+      change["remove"] = true;
+    } else {
+      change["move_to"] = fmt::format("o{}", 2 + random.draw_index(13));
+    }
+    readings.push_back(unwrap_result(
+        convert_part_change(plant, change, kTestStartTime + time, 0)));
+  }
+  return readings;
+}
+
+ScheduleWorkload draw_corrected_workload(RandomPlant& random,
+                                         const PlantModel& model) {
+  std::vector<Reading> readings =
+      random.draw_readings(model.get_definition(), 150, kMinute);
+  std::ranges::copy(draw_corrections(random, model.get_definition()),
+                    std::back_inserter(readings));
+  std::ranges::sort(readings, ReadingOrder());
+  return {.model = model,
+          .initial = create_initial_snapshot(model, kTestStartTime),
+          .readings = readings,
+          .end_time = kTestStartTime + kMinute,
+          .max_window = 5 * kSecond};
+}
+
+// An odd seed gives a plant without readers, and so without a directory.
+PlantModel draw_live_model(RandomPlant& random, std::uint64_t seed) {
+  json file = json::parse(random.draw_valid_file());
+  if (seed % 2 == 1) {
+    for (json& sensor : file["sensors"]) {
+      if (sensor["kind"] == "body_id") sensor["kind"] = "fault";
+    }
+  }
+  return {unwrap_result(parse_plant(file.dump())), seed, Mode::kLive};
+}
+
+TEST(InventoryTest, EveryCutKeepsTheInvariants) {
+  std::uint64_t adopted_count = 0;
+  // These seeds found parts that used a credit before its revocation.
+  std::vector<std::uint64_t> seeds = {788, 2663};
+  for (std::uint64_t seed = 0; seed < 200; ++seed) seeds.push_back(seed);
+  for (const std::uint64_t seed : seeds) {
+    SCOPED_TRACE(fmt::format("seed={}", seed));
+    RandomPlant random(seed);
+    const PlantModel model = draw_live_model(random, seed);
+    const PlantDefinition& plant = model.get_definition();
+    const ScheduleWorkload workload = draw_corrected_workload(random, model);
+    SequentialEngine engine(model, workload.initial);
+    for (const Reading& reading : workload.readings)
+      engine.add_reading(reading);
+    for (int second = 1; second <= 60; ++second) {
+      for (const Duration offset :
+           {Duration{0}, Duration{1}, kMillisecond * 2}) {
+        SCOPED_TRACE(fmt::format("second={} offset={}", second, offset));
+        engine.run_until(kTestStartTime + second * kSecond + offset);
+        const Snapshot snapshot = engine.take_snapshot();
+        ASSERT_NO_FATAL_FAILURE(check_parts(plant, snapshot));
+        ASSERT_NO_FATAL_FAILURE(check_capacities(plant, snapshot));
+        ASSERT_NO_FATAL_FAILURE(check_loans(plant, snapshot));
+        ASSERT_NO_FATAL_FAILURE(check_credits(plant, snapshot));
+      }
+    }
+    adopted_count += count_parts(plant, engine.take_snapshot()).adopted;
+  }
+  EXPECT_GT(adopted_count, 2000);
+}
+
+TEST(InventoryTest, RandomSchedulesMatchSequentialEngine) {
+  TimeWarpStatistics total;
+  for (std::uint64_t seed = 0; seed < 20 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(fmt::format("seed={}", seed));
+    RandomPlant random(seed);
+    const PlantModel model = draw_live_model(random, seed);
+    const ScheduleWorkload workload = draw_corrected_workload(random, model);
+    total.merge(RandomSchedule(workload, seed, {.verifies_rollback = true})
+                    .run_and_verify());
+  }
+  EXPECT_GT(total.rolled_back_count, 1000);
+}
+
+double forecast_jobs(const TestPlant& live, Duration end_time,
+                     std::uint64_t seed) {
+  TestPlant forecast(live, seed, false);
+  const KpiReport report = forecast.measure_until(end_time);
+  return static_cast<double>(report.plant.job_count);
+}
+
+// The twin has run for a minute, and the ground truth for a shift.
+TEST(InventoryTest, GroundTruthSnapshotGivesItsPositionsAndForecast) {
+  constexpr Duration kLoadTime = 8 * kHour + 10 * kMinute;
+  constexpr int kSeedCount = 30;
+  json file = json::parse(read_example("body-and-paint"));
+  file["sensors"] = json::array();
+  double difference = 0;
+  double unloaded_difference = 0;
+  for (int seed = 1; seed <= kSeedCount; ++seed) {
+    TestPlant truth(file.dump(), Mode::kLive, seed);
+    const json contents = list_contents(truth.run_until(kLoadTime));
+    TestPlant twin(file.dump(), Mode::kLive, 100 + seed);
+    twin.add_changes(R"({"type":"source","stop_for":"8h9m"})");
+    const Duration end_time = kLoadTime + 8 * kHour;
+    const double expected = forecast_jobs(truth, end_time, seed);
+    unloaded_difference +=
+        forecast_jobs(twin.run_until(kLoadTime - kSecond), end_time, seed) -
+        expected;
+    load_inventory(twin, kLoadTime, contents);
+    ASSERT_EQ(list_contents(twin), contents);
+    check_parts(twin.get_definition(), twin.take_snapshot());
+    check_loans(twin.get_definition(), twin.take_snapshot());
+    difference += forecast_jobs(twin, end_time, seed) - expected;
+  }
+  RecordProperty("bias", std::to_string(difference / kSeedCount));
+  RecordProperty("unloaded", std::to_string(unloaded_difference / kSeedCount));
+  EXPECT_NEAR(difference / kSeedCount, 0, 5);
+  EXPECT_LT(unloaded_difference / kSeedCount, -50);
+}
+
+}  // namespace
+}  // namespace twinwarp::plant

@@ -1,0 +1,32 @@
+#pragma once
+
+// How a census changes the contents of one object; see
+// plant/inventory/census.h.
+
+#include <vector>
+
+#include "plant/inventory/inventory_records.h"
+
+namespace twinwarp::plant {
+
+// Includes the components that await assembly and the listed parts in transit.
+std::vector<PartId> list_part_ids(const StateView& state);
+// Whether list_part_ids omits nothing.
+bool can_list_all_parts(const StateView& state);
+
+// These handle the InventoryStep kClaim, kDelivery, kSerialReservation and
+// kCarrierLoan.
+void answer_claim(Step& step, const Message& claim);
+void store_delivery(Step& step, const Message& delivery);
+void reserve_serial_number(Step& step, std::uint64_t serial_number);
+void record_carrier_loan(Step& step);
+
+// Consumes this object's InventoryRecord, PlacementRecords and
+// PartClaimRecords. No other function changes the contents, so all objects
+// change them at one event depth.
+void place_parts(Step& step);
+
+// Called when a part that was withdrawn in transit reaches its transfer.
+void discard_withdrawn_arrival(Step& step, Part part, Time send_time);
+
+}  // namespace twinwarp::plant

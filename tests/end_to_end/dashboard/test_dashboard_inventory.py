@@ -1,0 +1,35 @@
+"""Inventories and manual corrections in the dashboard."""
+
+from end_to_end.plant.test_inventory import PLANT
+from support.dashboard_support import SEARCH_FIELD
+
+SELECT_FILE_SCRIPT = """
+    const transfer = new DataTransfer();
+    transfer.items.add(new File([arguments[0]], "stock.csv"));
+    const input = document.querySelector(".correction input");
+    input.files = transfer.files;
+    input.dispatchEvent(new Event("change"));
+"""
+
+
+def test_forms_load_and_correct_bodies(start_cluster, browser):
+    cluster = start_cluster(plant=PLANT, node_count=1)
+    browser.open_page(cluster.url)
+    browser.find_element(".correction summary").click()
+    browser.run_script(SELECT_FILE_SCRIPT, "object,id\nstore,VIN1\nstore,VIN2\n")
+    browser.click_control("Load inventory")
+    browser.wait_for_text(".correction [role=status]", "Logged for")
+
+    browser.enter_text(SEARCH_FIELD, "store\n")
+    browser.wait_for_text("aside", "VIN2")
+    browser.find_element(".correction summary").click()
+    browser.enter_text(".correction input", "VIN3, VIN3\n")
+    browser.wait_for_text(".correction", "repeats objects.store[0]")
+    browser.enter_text(".correction input", "VIN3\n")
+    browser.wait_for_text("aside", "VIN3")
+
+    browser.enter_text(SEARCH_FIELD, "VIN3\n")
+    browser.wait_for_text(".position", "At store")
+    browser.find_element(".correction summary").click()
+    browser.click_control("Remove body from the plant")
+    browser.wait_for_text(".position", "withdrawn")

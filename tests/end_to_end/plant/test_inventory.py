@@ -1,0 +1,91 @@
+"""Inventories and manual corrections on a running cluster."""
+
+import json
+
+import pytest
+
+from local_cluster import parse_time, run_twinwarp, run_twinwarp_json
+from support.api_contract import ApiClient
+from twinwarp import ApiError, Client
+
+# Nothing moves during a test unless a correction frees the station.
+PLANT = {
+    "format": 1,
+    "objects": [
+        {"name": "in", "type": "source", "interval": "9h", "lp": 0, "next": ["store"]},
+        {"name": "store", "type": "buffer", "capacity": 3, "lp": 1, "next": ["weld"]},
+        {
+            "name": "weld",
+            "type": "station",
+            "lp": 2,
+            "cycle_time": "10000h",
+            "initial_parts": 1,
+            "next": ["out"],
+        },
+        {"name": "out", "type": "sink", "lp": 3},
+    ],
+}
+
+
+def list_contents(api, time, node=0):
+    api.cluster.wait_for_commit(time, node)
+    states = {
+        x: api.get_json(f"/v1/objects/{x}", node=node, at=time)["state"]
+        for x in ("store", "weld")
+    }
+    return {name: [x["id"] for x in state["parts"]] for name, state in states.items()}
+
+
+def test_acknowledged_inventory_survives_two_failures_and_replay(start_cluster):
+    api = ApiClient(start_cluster(plant=PLANT))
+    objects = {"store": ["B", "P2-0"], "weld": ["A"]}
+    response = api.send_request("POST", "/v1/inventory", {"objects": objects})
+    assert response.status == 200, response.body
+    failed_nodes = api.get_json("/v1/status")["lps"][1]["replicas"][:2]
+    for index in failed_nodes:
+        api.cluster.kill_node(index)
+    node = min(set(range(5)) - set(failed_nodes))
+    time = parse_time(response.json["time"])
+
+    assert list_contents(api, time, node) == objects
+    parts = api.get_json("/v1/summary", node=node)["parts"]
+    assert (parts["entered"], parts["present"]) == (3, 3)
+    verified = run_twinwarp_json("verify", "--url", api.cluster.urls[node])
+    assert verified["reading_count"] == 5
+
+
+def test_commands_and_client_correct_bodies(start_cluster, tmp_path):
+    api = ApiClient(start_cluster(plant=PLANT, node_count=1))
+    url = api.cluster.url
+    table = tmp_path / "stock.csv"
+    table.write_text("Stock\nLocation;VIN;Position\nstore;C;2\nweld;A;1\nstore;B;1\n")
+    time = parse_time(run_twinwarp_json("inventory", "--url", url, table)["time"])
+    assert list_contents(api, time) == {"store": ["B", "C"], "weld": ["A"]}
+
+    table.write_text("object,id\nstore,D\nweld,E\nstore,E\n")
+    result = run_twinwarp("inventory", "--url", url, table, check=False)
+    assert 'row 4: id="E": repeats row 3' in result.stderr
+    changes = tmp_path / "changes.json"
+    for change, expected in [
+        ({"part": "B", "move_to": "weld"}, "it is full"),
+        ({"part": "D", "remove": True}, "was not in the plant"),
+    ]:
+        changes.write_text(json.dumps([change]))
+        result = run_twinwarp("change", "--url", url, changes, check=False)
+        assert result.returncode != 0 and expected in result.stderr
+    changes.write_text(json.dumps([{"part": "B", "remove": True}]))
+    run_twinwarp("change", "--url", url, changes)
+
+    client = Client(url)
+    time = client.move_part("A", "store")
+    assert list_contents(api, time) == {"store": ["C", "A"], "weld": []}
+    assert list_contents(api, client.remove_part("A")) == {"store": [], "weld": ["C"]}
+    with pytest.raises(ApiError, match=r"objects.store\[3\].*capacity=3"):
+        client.submit_inventory({"store": list("WXYZ")})
+    changes.write_text(json.dumps([{"object": "store", "set": {"capacity": 4}}]))
+    run_twinwarp("change", "--url", url, changes)
+    time = client.submit_inventory({"store": list("WXYZ")})
+    assert list_contents(api, time) == {"store": list("WXYZ"), "weld": ["C"]}
+    with pytest.raises(ApiError, match="only the live plant"):
+        client.submit_scenario("1h", [{"part": "C", "remove": True}])
+    run_twinwarp("verify", "--url", url)
