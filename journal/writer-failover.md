@@ -72,6 +72,8 @@ with a copy of every undecided reading, up to 4,000. Replacing the round by that
 
 An attempt that has lost now runs to its end. Closing it cost a handshake for each gateway and epoch, and left a primary that had answered second avoided for 2 s.
 
+Each node that answered counted the refusals, so a hedged request doubled them. Copies now have a header and are not counted. Matching the copies across nodes would be exact, but needs unbounded memory.
+
 A hold is registered through both trees, and the first reply counts.
 
 ## Backing off did not prevent a collapse

@@ -56,13 +56,18 @@ class HedgedSender:
             ),
             preferred_urls=urls,
             retries_overload=True,
-            headers=headers,
         )
         branches: dict[Future[Any], tuple[RequestProgress, float]] = {}
 
         def start_branch() -> RequestProgress:
             progress = RequestProgress()
-            future = self._pool.submit_task(partial(send_request, progress=progress))
+            # Only the first branch's refusals are counted.
+            copy_header = {"Twinwarp-Copy": "true"} if branches else {}
+            future = self._pool.submit_task(
+                partial(
+                    send_request, progress=progress, headers={**headers, **copy_header}
+                )
+            )
             branches[future] = (progress, monotonic())
             return progress
 

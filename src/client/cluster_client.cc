@@ -56,6 +56,12 @@ bool is_rejection(const absl::StatusOr<ClientResponse>& response) {
                        : absl::IsInvalidArgument(response.status());
 }
 
+void mark_as_copy(ClientRequest& request) {
+  const std::pair<std::string, std::string> header("Twinwarp-Copy", "true");
+  if (std::ranges::count(request.headers, header) == 0)
+    request.headers.push_back(header);
+}
+
 class ClusterClient::HedgedRequest final : public PendingRequest {
  public:
   HedgedRequest(ClusterClient& client, ClientRequest request,
@@ -85,11 +91,15 @@ class ClusterClient::HedgedRequest final : public PendingRequest {
     if (attempts_.size() == kMaxAttemptCount) {
       attempts_.erase(std::next(attempts_.begin()));
     }
+    const bool is_copy =
+        keeps_attempts_ && !std::ranges::all_of(attempts_, &Attempt::is_copy);
+    ClientRequest request = request_;
+    if (is_copy) mark_as_copy(request);
     const auto attempt = attempts_.insert(
         attempts_.end(), {endpoint, client_.acquire_connection(endpoint),
-                          SteadyClock::now(), this});
+                          SteadyClock::now(), this, is_copy});
     attempt->connection->send_request(
-        request_,
+        std::move(request),
         [&client = client_, attempt](absl::StatusOr<ClientResponse> response) {
           if (attempt->owner == nullptr)
             return client.finish_released_attempt(attempt, response);

@@ -41,6 +41,10 @@ inline bool is_rejection_final(std::size_t rejection_count,
   return rejection_count > std::min<std::size_t>(node_count / 2, 2);
 }
 
+// Keeps the node from counting the refusals of `request`, because another
+// request has the same readings.
+void mark_as_copy(ClientRequest& request);
+
 // A request in progress. Destruction cancels it, and is allowed in its
 // callback.
 class PendingRequest {
@@ -106,6 +110,8 @@ class ClusterClient {
     SteadyClock::time_point start_time;
     // Null once its request has ended.
     HedgedRequest* owner = nullptr;
+    // It started while an attempt that is no copy was in progress.
+    bool is_copy = false;
   };
 
   struct IdleConnection {

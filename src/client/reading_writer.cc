@@ -73,9 +73,11 @@ void ReadingWriter::send_watermark_ahead() {
   for (const Request& request : requests_)
     std::ranges::copy(request.readings, std::back_inserter(readings));
   std::ranges::copy(buffer_, std::back_inserter(readings));
-  watermark_request_ = client_.send_to_primary(
-      last_endpoint_, create_message(readings, watermark_),
-      [](const absl::StatusOr<ClientResponse>&) {});
+  ClientRequest message = create_message(readings, watermark_);
+  mark_as_copy(message);
+  watermark_request_ =
+      client_.send_to_primary(last_endpoint_, std::move(message),
+                              [](const absl::StatusOr<ClientResponse>&) {});
 }
 
 void ReadingWriter::wait_until_idle(StatusCallback done) {

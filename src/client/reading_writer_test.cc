@@ -115,6 +115,7 @@ class ReadingWriterTest : public testing::Test {
       }
       return ClientResponse{200, routing.dump()};
     }
+    copy_headers.emplace_back(request["Twinwarp-Copy"]);
     const int status = choose_status(node);
     if (status == 0) return std::nullopt;
     if (status != 200) return ClientResponse{status, "", retry_after};
@@ -165,6 +166,7 @@ class ReadingWriterTest : public testing::Test {
   json placement = {
       {"epoch", 2}, {"lp_primaries", {0, 1}}, {"lp_standbys", {1, 0}}};
   Duration retry_after = 0;
+  std::vector<std::string> copy_headers;
   Time min_answered_watermark = kMinTime;
   std::mt19937 random{1};
   std::set<Time> undelivered_times;
@@ -217,6 +219,7 @@ TEST_F(ReadingWriterTest, TheStandbyReplacesAnUnresponsivePrimary) {
   EXPECT_TRUE(write_readings(2).ok());
 
   EXPECT_EQ(asked_nodes, (std::vector{1, 5}));
+  EXPECT_THAT(copy_headers, testing::ElementsAre("", "true"));
   writer.reset();
 }
 

@@ -457,9 +457,11 @@ void ReadingAdmission::send_outcome(
       [this, submission](IngestOutcome outcome) {
         accepted_count_ += outcome.accepted_count;
         duplicate_count_ += outcome.duplicate_count;
-        refusal_log_.record_refusals(
-            service_.get_cluster_time().value_or(clock_.get_wall_time()),
-            submission->request.source, outcome.refusals);
+        if (!submission->request.is_copy) {
+          refusal_log_.record_refusals(
+              service_.get_cluster_time().value_or(clock_.get_wall_time()),
+              submission->request.source, outcome.refusals);
+        }
         submission->done(std::move(outcome));
       });
 }

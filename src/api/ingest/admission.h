@@ -46,6 +46,9 @@ struct IngestRequest {
   std::optional<pb::RequestIdentity> identity;
   // The source sends watermarks in other requests.
   bool is_holding = false;
+  // Its sender awaits another request with these readings, whose refusals
+  // count.
+  bool is_copy = false;
   // A later revision may have a sensor for a value that was ignored.
   bool has_ignored_values = false;
   // As in IngestBatch.

@@ -46,20 +46,22 @@ absl::Status post_readings(ApiContext& context, HttpRequest& request,
     }
   }
   const auto plant = context.get_plant();
-  const auto submit_request = [&context, responder, plant,
-                               is_holding = flow.has_value(),
-                               header_time = request.header_time](
-                                  absl::StatusOr<IngestRequest> parsed) {
-    if (absl::IsResourceExhausted(parsed.status())) {
-      return responder.send_response(create_error_response(
-          413, "too_large", std::string(parsed.status().message())));
-    }
-    if (!parsed.ok()) return responder.send_error(parsed.status());
-    parsed->is_holding = is_holding;
-    parsed->header_time = header_time;
-    parsed->plant = plant;
-    context.admission.handle_request(*std::move(parsed), responder);
-  };
+  const auto submit_request =
+      [&context, responder, plant, is_holding = flow.has_value(),
+       is_copy = request.find_header("twinwarp-copy") == "true",
+       header_time =
+           request.header_time](absl::StatusOr<IngestRequest> parsed) {
+        if (absl::IsResourceExhausted(parsed.status())) {
+          return responder.send_response(create_error_response(
+              413, "too_large", std::string(parsed.status().message())));
+        }
+        if (!parsed.ok()) return responder.send_error(parsed.status());
+        parsed->is_holding = is_holding;
+        parsed->is_copy = is_copy;
+        parsed->header_time = header_time;
+        parsed->plant = plant;
+        context.admission.handle_request(*std::move(parsed), responder);
+      };
   const std::size_t max_message_bytes =
       context.service.get_memory_account().get_budget_bytes() / 16;
   if (request.body.size() <= kMaxInlineBodyBytes) {

@@ -48,7 +48,10 @@ def test_bridge_keeps_its_hold_and_the_reading_through_a_crash(tmp_path):
         assert list_holding_sources(cluster) == {"mqtt"}
 
         bridge.kill()
+        log_size = len(bridge.read_log())
         bridge.start()
+        # A request of the killed bridge may also archive the reading.
+        wait_until(lambda: "subscribed" in bridge.read_log()[log_size:])
         cluster.disks[0].free_disk_space()
         wait_until(lambda: count_late_readings(cluster) == 1)
         assert bridge.stop()["refused"] == 1

@@ -145,10 +145,13 @@ def test_python_writer_repeats_a_reading_until_it_is_archived(api, monkeypatch):
         if arguments[0] == "POST" and b'"archived":true' in response.data:
             responses.append(response)
             if len(responses) == 1:
-                return SimpleNamespace(data=response.data.replace(b"true", b"false"))
+                data = response.data.replace(b"true", b"false")
+                return SimpleNamespace(data=data, headers=response.headers)
         return response
 
     monkeypatch.setattr(client.transport, "send_until_decided", deny_first_archiving)
+    # A hedged copy would get a response of its own.
+    monkeypatch.setattr(twinwarp.hedging, "_HEDGE_DELAYS_SECONDS", ())
     refusals = []
     with twinwarp.Writer(client, "gateway", on_refusal=refusals.append) as writer:
         reading = writer.write(late["sensor"], late["value"], late["time"])

@@ -15,7 +15,7 @@ import pytest
 
 import twinwarp
 from ingest_support import INGEST_PLANT, SECOND, get_future_time, list_holding_sources
-from local_cluster import REPOSITORY
+from local_cluster import REPOSITORY, wait_until
 
 
 @pytest.fixture(scope="module")
@@ -82,6 +82,17 @@ def test_refusals_raise_and_the_rest_is_stored(client):
     ]
     assert_stored_once(client, [valid_reading])
     assert len(client.get_refusals("mixed")["refusals"]) == 2
+
+
+def test_refusals_of_hedged_requests_count_once(client, monkeypatch):
+    monkeypatch.setattr(twinwarp.hedging, "_HEDGE_DELAYS_SECONDS", (0, 0))
+    with twinwarp.Writer(client, "hedged", on_refusal=lambda refusal: None) as writer:
+        writer.write("weld.voltage", 2)
+        writer.write("weld.current", 1, client.get_commit_point())
+
+    counts = {"too_late": 1, "unknown_sensor": 1}
+    wait_until(lambda: client.get_refusals("hedged")["counts"])
+    assert client.get_refusals("hedged")["counts"] == {"hedged": counts}
 
 
 def test_numpy_and_pandas_values_stay_exact(client):
