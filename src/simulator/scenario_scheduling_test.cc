@@ -226,8 +226,14 @@ class WarmBaselineTest : public ScenarioSchedulingTest {
 TEST_F(WarmBaselineTest, FirstRequestFindsItsFirstBaselines) {
   // The forecast is then too costly to be replicated.
   set_task_intervals(300 * kMillisecond);
-  environment_.run_for(150 * kSecond);
-  pb::ScenarioRequest request = create_default_request(30);
+  environment_.run_for(70 * kSecond);
+  EXPECT_GE(count_baselines(), kInitialReplicationCount);
+  // A smaller request does not reduce their number.
+  pb::ScenarioRequest request = create_default_request(2);
+  request.set_sample_interval(kMinute);
+  run_scenario(request);
+  environment_.run_for(80 * kSecond);
+  request = create_default_request(30);
   request.set_sample_interval(kMinute);
   request.mutable_precision()->set_kpi("job_count");
   request.mutable_precision()->set_half_width(1000);

@@ -100,7 +100,9 @@ std::vector<NodeIndex> Ensemble::tick() {
 // Every request with a precision needs these.
 void Ensemble::mark_hot_entries() {
   for (std::size_t index = 0; index < entries_.size(); ++index)
-    entries_[index]->is_hot = is_demanded() && index < kInitialReplicationCount;
+    entries_[index]->is_hot =
+        is_demanded() &&
+        index < std::min(demand_.replication_count(), kInitialReplicationCount);
 }
 
 void Ensemble::release_entries() {
@@ -174,6 +176,12 @@ void Ensemble::replace_entries(std::size_t thread_count) {
   // A request waits as long for a few missing baselines as for all.
   if (3 * affordable_count < 2 * std::size_t{request.replication_count()})
     request.set_replication_count(affordable_count);
+  // A request for fewer must not leave the next precision without its
+  // baselines.
+  if (default_horizon_ > 0 && affordable_count >= kInitialReplicationCount) {
+    request.set_replication_count(
+        std::max(request.replication_count(), kInitialReplicationCount));
+  }
   entries_ = directory_.acquire_entries(request, /*creates_entries=*/true);
   mark_hot_entries();
 }

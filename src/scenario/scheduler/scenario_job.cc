@@ -237,10 +237,16 @@ bool ScenarioJob::lacks_first_replications() const {
     return !pending_runs_.empty() &&
            *pending_runs_.begin() < kFirstReplicationCount * stride;
   }
-  std::set<std::uint32_t> pending_replications;
-  for (const std::uint32_t index : pending_runs_)
-    pending_replications.insert(index / stride);
-  return get_request().replication_count() - pending_replications.size() <
+  // Each dispatch calls this often, so it stops early.
+  std::uint32_t started_count = 0;
+  std::uint32_t next_replication = 0;
+  for (const std::uint32_t index : pending_runs_) {
+    if (index < next_replication * stride) continue;
+    started_count += index / stride - next_replication;
+    if (started_count >= kFirstReplicationCount) return false;
+    next_replication = index / stride + 1;
+  }
+  return started_count + get_request().replication_count() - next_replication <
          kFirstReplicationCount;
 }
 
