@@ -30,7 +30,8 @@ on one thread. *Slowest* sums the CPU time of each round's slowest worker; a clu
 | No approach time | 8 | LPs | 1 min | 1,438 | 538,816 | 29.0 | 4.0 |
 | | 8 | Groups | 4 min | 120 | 0 | 15.9 | 2.4 |
 
-The reference plant also needs 120 rounds, and its placement is unchanged.
+The placement of the reference plant, the coupled plant and the short transfers is unchanged. On eight local nodes, with 12,000 objects and 4 h, two runs took 53 and 52 rounds,
+against 173 and 171 with 7ffd00f. That machine was too loaded to compare their waits, and no cluster has been timed.
 
 **Wrong guess: take the groups of cache blocking.** That tiling also merges the shortest transfers, to get a longer lookahead. Those joined four of the
 five fleets into 5,744 objects, and the slowest worker took 4.9 s. The placement now has its own groups, which ignore transfers and always include a pool's borrowers.
