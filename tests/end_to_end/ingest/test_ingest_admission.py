@@ -1,6 +1,7 @@
 """A node that is short of memory neither stops commit nor ends a source's hold."""
 
 import itertools
+import json
 import re
 import socket
 import time
@@ -64,28 +65,39 @@ def test_backlog_whose_watermark_follows_it_is_committed(start_cluster):
     cluster.wait_for_commit(end_time)
 
 
-@pytest.mark.parametrize("is_restarted", [False, True])
-def test_second_holder_is_admitted_without_a_watermark(start_cluster, is_restarted):
+@pytest.mark.parametrize("repeats_watermarks", [True, False])
+def test_second_holder_is_admitted_without_a_watermark(
+    start_cluster, repeats_watermarks
+):
     plant = create_partitioned_plant(lp_count=8)
-    cluster = start_small_node(start_cluster, plant=plant)
+    options = ("--forecast-horizon=0s", "--max-hold=5m")
+    cluster = start_cluster(*options, plant=plant, node_count=1)
     start_time = max(start_hold(cluster, source) for source in ("first", "second"))
-    for source, watermark in (("first", start_time), ("second", start_time + 1)):
-        body = {"source": source, "watermark": watermark, "readings": []}
-        post_readings(cluster, body)
+
+    def send_watermarks():
+        for source, watermark in (("first", start_time), ("second", start_time + 1)):
+            body = {"source": source, "watermark": watermark, "readings": []}
+            post_readings(cluster, body)
+
+    send_watermarks()
     cluster.wait_for_commit(start_time)
-    if is_restarted:
-        cluster.kill_node(0)
-        cluster.start_node(0)
+    # Other readings are spilled, but the engine loads all of one timestamp. Only
+    # a larger budget admits enough of them to exhaust the small one.
+    burst_time = time.time_ns() + 15 * SECOND
+    for sensor in plant["sensors"]:
+        post_readings(cluster, encode_burst("first", sensor["name"], burst_time))
+    cluster.kill_node(0)
+    path = cluster.directory / "node-config.json"
+    config = json.loads(path.read_text()) | {"memory_budget": "64MiB"}
+    path.write_text(json.dumps(config))
+    cluster.start_node(0)
+    if repeats_watermarks:
+        send_watermarks()
     times = itertools.count(start_time + 2)
 
     def send_reading(source):
         body = b'{"source":"%s",%s}' % (source, encode_readings([next(times)]))
         return cluster.send_request("POST", "/v1/readings", body)
-
-    # Other readings are spilled, but the engine loads all of one timestamp.
-    burst_time = time.time_ns() + 15 * SECOND
-    for sensor in plant["sensors"]:
-        post_readings(cluster, encode_burst("first", sensor["name"], burst_time))
 
     def is_memory_exhausted():
         return b"short of memory_budget" in send_reading(b"non-holder").body
