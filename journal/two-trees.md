@@ -15,5 +15,11 @@ Up to 11 nodes therefore need no relay, 91 need one level of relays, and 1,000 t
 | Whom does a wave await? | The primaries. Each other node contributes its latest report, and counts as lacking a segment until its first. | All nodes. Only the close of a source, and a read that a wave confirms, still need that. |
 | The notice that a late reading's time is committed | Each relay remembers which child awaits which time. | A direct message, which needs a connection from the coordinator to every primary. A broadcast of each commit: 160 packets on 80 nodes. |
 
+## Cost
+
+Packets sent and received each second, on 80 scripted nodes with one gateway each, in virtual time: 420 at a leaf, of which the trees cause 104, and 1,323 at a relay, of which they cause about 900.
+On 80 overloaded local nodes, one run each, the median node went from 282 to 423 and a relay from about 900 to 1,400. That includes the two further members of each log.
+At 1,000 nodes the coordinator parses about 100,000 entries a second, by calculation; that was not measured.
+
 **Rule 13 is not needed in stage 1.** In-flight counts are wrong only when one group restarts alone. Catch-up keeps them anyway, so removing them from the live
 timeline would delete no code. They remain the way to commit while a primary has suspended its grants.
