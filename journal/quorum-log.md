@@ -44,6 +44,10 @@ uses a fifth of its *machine*, so the later rows make `get_nprocs` return 1, as 
 | Members log the received bytes, reuse the parsed message, and erase revoked entries in place | Paced | 0.404 | 0.300 | 1.35 |
 | Only delta bases are kept while decoding; revocations scan from their own time; LP lookups are batched | Paced | 0.426 | 0.331 | 1.29 |
 
+Each figure is one run. Three later pairs ran at load averages of 139 to 184, and are no measure of the cost: 0.306 against 0.274, 0.411 against 0.262, and 0.231 against 0.226.
+In the last two, both clusters fell behind, and the new one twice as far or more. It also had one to six changes of epoch in each run, where 7ffd00f had none.
+So the limit of 30% is not shown to hold with any margin.
+
 The profile is flat. Applying records takes 12% of a node's time for all five copies. Packing takes 5%, because five tails exceed their share of the default
 `memory_budget` where three did not. A wrong guess: decoding was expected to dominate, but system calls were over a third of the first increase.
 
