@@ -35,6 +35,14 @@ std::vector<StateChange> list_changes(const Segment& segment) {
   return changes;
 }
 
+// A sealed segment keeps only the order of each object's changes.
+std::vector<StateChange> order_by_object(std::vector<StateChange> changes) {
+  std::ranges::stable_sort(changes, {}, [](const StateChange& change) {
+    return change.state.object;
+  });
+  return changes;
+}
+
 TEST(ChangeCodecTest, RestoresEveryStateOfAnySize) {
   std::mt19937_64 random(1);
   std::vector<std::string> states;
@@ -156,8 +164,9 @@ TEST(EntryLogTest, MatchesAVectorThroughRevocationPackingAndSealing) {
       while (sealer.seal_part(tail)) {
       }
       const std::string encoded = sealer.finish_sealing(tail).encoded;
-      ASSERT_TRUE(list_changes(decode_segment(encoded).value()) ==
-                  select_expected(begin_time, commit_time));
+      ASSERT_TRUE(
+          order_by_object(list_changes(decode_segment(encoded).value())) ==
+          order_by_object(select_expected(begin_time, commit_time)));
     }
     ASSERT_EQ(restore_objects(tail, commit_time),
               restore_expected(commit_time));

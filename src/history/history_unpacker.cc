@@ -231,16 +231,23 @@ void HistoryUnpacker::apply_template(std::span<packed::Word> words,
   }
 }
 
+absl::Status unpack_from_checkpoint(Segment& segment) {
+  HistoryUnpacker unpacker;
+  TWINWARP_RETURN_IF_ERROR(
+      unpacker.open_block(std::exchange(segment.packed_history, {}),
+                          segment.checkpoint.snapshot.objects));
+  EntryLog<StateChange> later_changes = std::exchange(segment.changes, {});
+  TWINWARP_RETURN_IF_ERROR(
+      unpacker.unpack_entries(kMaxTime, SIZE_MAX, &segment).status());
+  segment.changes.append_log(std::move(later_changes));
+  return absl::OkStatus();
+}
+
 // The checksums of the log and the network protect the block.
 void unpack_remainder(Segment& tail) {
   if (tail.packed_history.empty()) return;
-  HistoryUnpacker unpacker;
-  absl::Status status = unpacker.open_block(
-      std::exchange(tail.packed_history, {}), tail.checkpoint.snapshot.objects);
-  EntryLog<StateChange> later_changes = std::exchange(tail.changes, {});
-  status.Update(unpacker.unpack_entries(kMaxTime, SIZE_MAX, &tail).status());
+  const absl::Status status = unpack_from_checkpoint(tail);
   TWINWARP_CHECK(status.ok());
-  tail.changes.append_log(std::move(later_changes));
 }
 
 }  // namespace twinwarp

@@ -76,8 +76,10 @@ class HistoryUnpacker {
   bool is_damaged_ = false;
 };
 
-// Converts the packed_history of `tail`, which starts at its checkpoint, to
+// Converts the packed_history of `segment`, which starts at its checkpoint, to
 // changes and events.
+absl::Status unpack_from_checkpoint(Segment& segment);
+// The same for a tail, which may have no packed_history.
 void unpack_remainder(Segment& tail);
 
 }  // namespace twinwarp

@@ -9,6 +9,7 @@
 #include "base/status.h"
 #include "history/change_codec.h"
 #include "history/codec.h"
+#include "history/entry_collector.h"
 
 namespace twinwarp {
 namespace {
@@ -158,10 +159,25 @@ std::string SegmentEncoder::encode_entry_part(const EntryLog<Entry>& entries,
   return compress_bytes(part.SerializeAsString(), compression_level_);
 }
 
+void SegmentEncoder::pack_changes_and_events(const Segment& segment) {
+  collector_ =
+      std::make_shared<EntryCollector>(segment.checkpoint.snapshot, end_time_);
+}
+
+bool SegmentEncoder::collect_entry_part(const Segment& segment) {
+  const EntryCollector::Progress progress = collector_->collect_part(segment);
+  if (progress == EntryCollector::Progress::kUnsupported) collector_.reset();
+  return progress == EntryCollector::Progress::kPartial;
+}
+
 bool SegmentEncoder::encode_part(const Segment& segment) {
   if ((part_count_ + 1) % kMaxUnpackedPartCount == 0)
     segment.readings.drop_caches();
   std::string frame = encode_reading_part(segment);
+  if (frame.empty() && collector_) {
+    // Without the collector, further steps encode the entries as parts.
+    return collect_entry_part(segment) || !collector_;
+  }
   if (frame.empty()) frame = encode_entry_part(segment.changes, change_index_);
   if (frame.empty()) frame = encode_entry_part(segment.events, event_index_);
   if (frame.empty()) return false;
@@ -206,8 +222,13 @@ std::string SegmentEncoder::encode_reading_part(const Segment& segment) {
 std::string SegmentEncoder::finish_encoding(const Segment& segment) {
   pb::Segment part;
   part.set_version(segment.version);
-  if (!segment.packed_history.empty()) {
-    encoded_ += compress_bytes(segment.packed_history, kNoCompressionLevel);
+  while (collector_ && collect_entry_part(segment)) {
+  }
+  part.set_is_packed_segment(collector_ != nullptr);
+  if (collector_ || !segment.packed_history.empty()) {
+    encoded_ += compress_bytes(
+        collector_ ? collector_->pack_block() : segment.packed_history,
+        kNoCompressionLevel);
     ++part_count_;
     part.set_has_packed_history(true);
   }
@@ -228,10 +249,12 @@ std::string SegmentEncoder::finish_encoding(const Segment& segment) {
   for (const Reading& reading : get_remaining_readings(segment)) {
     append_reading(reading, *part.mutable_readings());
   }
-  pack_entries(segment.changes, entry_end_time_, change_index_,
-               segment.changes.get_chunks().size(), part);
-  pack_entries(segment.events, entry_end_time_, event_index_,
-               segment.events.get_chunks().size(), part);
+  if (!collector_) {
+    pack_entries(segment.changes, entry_end_time_, change_index_,
+                 segment.changes.get_chunks().size(), part);
+    pack_entries(segment.events, entry_end_time_, event_index_,
+                 segment.events.get_chunks().size(), part);
+  }
   // The rest is a small share of a span, and a catch-up lacks CPU time.
   return std::move(encoded_) +
          compress_bytes(part.SerializeAsString(),
@@ -277,6 +300,8 @@ absl::StatusOr<Segment> decode_segment(std::string_view encoded,
   }
   TWINWARP_ASSIGN_OR_RETURN(segment.packed_history,
                             reader.read_packed_history());
+  if (reader.get_last_part().is_packed_segment())
+    TWINWARP_RETURN_IF_ERROR(unpack_from_checkpoint(segment));
   return segment;
 }
 
@@ -302,7 +327,8 @@ absl::StatusOr<VersionIndex> EncodedSegmentScan::open_segment() {
 }
 
 bool EncodedSegmentScan::is_span() const {
-  return state_->reader.get_last_part().has_packed_history();
+  const pb::Segment& part = state_->reader.get_last_part();
+  return part.has_packed_history() && !part.is_packed_segment();
 }
 
 std::string EncodedSegmentScan::take_encoded() {

@@ -16,7 +16,8 @@
 // An encoded segment is a sequence of checksummed zstd frames, each with a
 // pb::Segment. Full parts of readings come first, and then parts of either
 // changes or events. The last frame has the checkpoint and the remainder.
-// Packed history has a frame of its own, before the last.
+// Packed history has a frame of its own, before the last. It is a span's, or
+// replaces all changes and events of one sealed segment.
 //
 // A span is stored as its last segment. Each earlier one is a link to that.
 namespace twinwarp {
@@ -24,6 +25,7 @@ namespace twinwarp {
 namespace pb {
 class Segment;
 }
+class EntryCollector;
 
 // Encodes a segment through `end_time` in steps of bounded cost. Between the
 // steps, the entries through `end_time` must stay the same.
@@ -38,6 +40,9 @@ class SegmentEncoder {
   // For a caller that takes the frames before they reach about `bytes`.
   void limit_reservation(std::size_t bytes) { max_reserved_bytes_ = bytes; }
   void omit_changes_and_events() { entry_end_time_ = kMinTime; }
+  // Stores the changes and events as packed history if EntryCollector supports
+  // them. Must precede all steps. Requires: the segment has no packed history.
+  void pack_changes_and_events(const Segment& segment);
 
   // Returns false, and does nothing, if less than a full part remains.
   bool encode_part(const Segment& segment);
@@ -50,6 +55,9 @@ class SegmentEncoder {
   std::string finish_encoding(const Segment& segment);
 
  private:
+  // Returns whether another call must follow. Resets collector_ if it does not
+  // support the entries.
+  bool collect_entry_part(const Segment& segment);
   // Both return an empty frame if less than a full part remains.
   std::string encode_reading_part(const Segment& segment);
   template <typename Entry>
@@ -68,6 +76,8 @@ class SegmentEncoder {
   // Of the next chunks.
   std::size_t change_index_ = 0;
   std::size_t event_index_ = 0;
+  // Null unless the changes and events are being packed.
+  std::shared_ptr<EntryCollector> collector_;
 };
 
 // Runs all steps of a SegmentEncoder.

@@ -32,6 +32,7 @@ SegmentSealer::SegmentSealer(Segment& tail, Time end_time,
     return;
   }
   unpack_remainder(tail);
+  if (span == nullptr) encoder_.pack_changes_and_events(tail);
 }
 
 bool SegmentSealer::seal_part(const Segment& tail, Storage* spill_storage) {

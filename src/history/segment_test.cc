@@ -331,6 +331,75 @@ TEST(SegmentTest, SealingInStepsKeepsEveryStateWhileTheTailChanges) {
   }
 }
 
+// States of varying size, of which each change rewrites a few bytes.
+Segment draw_segment_of_similar_states(std::mt19937_64& random) {
+  Segment segment = draw_segment(random);
+  std::map<ObjectIndex, std::string> states;
+  modify_entries(segment.changes, [&](std::vector<StateChange>& changes) {
+    for (StateChange& change : changes) {
+      std::string& state = states[change.state.object];
+      if (random() % 4 == 0) state.resize(random() % 3000, 'x');
+      for (int count = 0; count < 3 && !state.empty(); ++count)
+        state[random() % state.size()] = static_cast<char>(random() % 3);
+      change.state.bytes = state;
+    }
+    sort_by_object(changes);
+  });
+  return segment;
+}
+
+std::string seal_segment(Segment tail, Time end_time, int max_step_count) {
+  SegmentSealer sealer(tail, end_time);
+  for (int count = 0; count < max_step_count && sealer.seal_part(tail);)
+    ++count;
+  return sealer.finish_sealing(tail).encoded;
+}
+
+std::vector<StateChange> list_changes_by_object(Segment segment, Time time) {
+  std::vector<StateChange> result;
+  modify_entries(segment.changes, [&](auto& changes) { result = changes; });
+  std::erase_if(result, [&](const auto& change) { return change.time > time; });
+  sort_by_object(result);
+  return result;
+}
+
+TEST(SegmentTest, SealingPacksTheEntriesWithoutLoss) {
+  constexpr Time kSealTime = 90;
+  std::mt19937_64 random(1);
+  for (int iteration = 0; iteration < 60; ++iteration) {
+    Segment original = draw_segment_of_similar_states(random);
+    const bool is_supported = iteration % 5 != 0;
+    if (!is_supported) {
+      for (const char* state : {"first", "second at that time"})
+        original.changes.push_back({kSealTime, {kObjectCount, state}});
+      original.checkpoint.snapshot.objects.push_back({kObjectCount, ""});
+    }
+    std::size_t weight_allowance = SIZE_MAX;
+    if (iteration % 2 == 0)
+      original.changes.pack_through(kMaxTime, 0, weight_allowance, nullptr);
+
+    const std::string encoded =
+        seal_segment(original, kSealTime, iteration % 3 == 0 ? 0 : 1000);
+
+    pb::Segment last_part;
+    ASSERT_TRUE(last_part.ParseFromString(
+        decompress_bytes(split_frames(encoded).value().back()).value()));
+    EXPECT_EQ(last_part.is_packed_segment(), is_supported);
+    EncodedSegmentScan scan(encoded);
+    ASSERT_TRUE(scan.open_segment().ok());
+    EXPECT_FALSE(scan.is_span());
+    const Segment sealed = decode_segment(encoded).value();
+    EXPECT_EQ(list_changes_by_object(sealed, kMaxTime),
+              list_changes_by_object(original, kSealTime));
+    EXPECT_EQ(sealed.events.size(), kSealTime);
+    for (Time time = 0; time <= kSealTime; time += 3) {
+      const LpState expected = restore_lp(original, time);
+      expect_equal_states(restore_lp(sealed, time), expected);
+      expect_equal_states(restore_encoded(encoded, time), expected);
+    }
+  }
+}
+
 TEST(SegmentTest, SealingALargeSegmentKeepsOnlyItsLastPieceInMemory) {
   std::mt19937_64 random(1);
   Segment tail;
