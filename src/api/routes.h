@@ -26,6 +26,7 @@ void add_revision_routes(ApiContext& context);
 void add_series_claim_routes(ApiContext& context);
 void add_snapshot_routes(ApiContext& context);
 void add_static_routes(Router& router);
+void add_station_kpi_routes(ApiContext& context);
 void add_status_routes(ApiContext& context);
 void add_summary_routes(ApiContext& context);
 void add_trend_routes(ApiContext& context);

@@ -16,6 +16,7 @@
 #include <utility>
 
 #include "absl/strings/ascii.h"
+#include "base/compression.h"
 #include "flow/overload_error.h"
 #include "http/handshake_pacer.h"
 #include "http/limits.h"
@@ -300,6 +301,10 @@ class Connection : public std::enable_shared_from_this<Connection> {
                         &Connection::finish_response);
     }
     chunk_source_ = std::move(response.chunk_source);
+    has_zstd_chunks_ =
+        std::ranges::any_of(response.headers, [](const auto& entry) {
+          return entry.first == "Content-Encoding" && entry.second == "zstd";
+        });
     if (response.body.empty()) {
       return write_text(std::move(header), {}, &Connection::request_chunk);
     }
@@ -315,6 +320,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
           // Ends JSON Lines with the cause, for clients that show a partial
           // body.
           std::string line = create_error_response(chunk.status()).body;
+          if (self->has_zstd_chunks_) line = compress_bytes(line);
           self->is_keep_alive_ = false;
           self->write_chunk({}, std::move(line), /*is_last=*/true);
         });
@@ -379,6 +385,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   bool is_keep_alive_ = false;
   bool allows_chunks_ = false;
   ChunkSource chunk_source_;
+  bool has_zstd_chunks_ = false;
   std::array<std::string, 2> output_;
 };
 

@@ -6,7 +6,9 @@
 #include <numeric>
 #include <set>
 
+#include "base/compression.h"
 #include "client/reading_json.h"
+#include "http/request_parsing.h"
 #include "plant/definition/sensors.h"
 
 namespace twinwarp {
@@ -15,6 +17,8 @@ namespace {
 constexpr std::size_t kChunkReadingCount = 1024;
 // An estimate for encrypting and sending one line.
 constexpr Duration kLineTransferDuration = kMicrosecond;
+// The lowest level with entropy coding, which digits need.
+constexpr int kExportCompressionLevel = 1;
 constexpr int kMaxAttemptCount = 10;
 constexpr Duration kRetryDelay = 200 * kMillisecond;
 
@@ -66,8 +70,11 @@ bool ExportSelection::matches_names(const plant::PlantDefinition& plant,
 
 absl::StatusOr<ExportSelection> parse_export_selection(
     const ApiContext& context, const HttpRequest& request, Interval interval) {
-  return select_exported_readings(context, request.find_query("sensor"),
-                                  request.find_query("object"), interval);
+  auto selection =
+      select_exported_readings(context, request.find_query("sensor"),
+                               request.find_query("object"), interval);
+  if (selection.ok()) selection->is_compressed = accepts_zstd(request);
+  return selection;
 }
 
 absl::StatusOr<ExportSelection> select_exported_readings(
@@ -118,13 +125,18 @@ absl::StatusOr<ExportSelection> select_exported_readings(
 }
 
 void ReadingExport::start_response(const Responder& responder) {
-  read_chunk(responder.on_result<std::string>([self = shared_from_this(),
-                                               responder](std::string lines) {
-    responder.send_response(
-        {.content_type = "application/x-ndjson",
-         .body = std::move(lines),
-         .chunk_source = std::bind_front(&ReadingExport::read_chunk, self)});
-  }));
+  read_chunk(responder.on_result<std::string>(
+      [self = shared_from_this(), responder](std::string lines) {
+        HttpResponse response{
+            .content_type = "application/x-ndjson",
+            .body = std::move(lines),
+            .headers = {{"Vary", "Accept-Encoding"}},
+            .chunk_source = std::bind_front(&ReadingExport::read_chunk, self)};
+        // A zstd stream has at least one frame.
+        if (self->selection_.is_compressed && !response.body.empty())
+          response.headers.emplace_back("Content-Encoding", "zstd");
+        responder.send_response(std::move(response));
+      }));
 }
 
 void ReadingExport::send_window(std::vector<Reading> readings,
@@ -157,7 +169,10 @@ void ReadingExport::read_chunk(const Callback<std::string>& done) {
       std::ssize(chunk) * kLineTransferDuration);
   context_.query_worker.run_task(
       [plant = context_.get_plant(), self = shared_from_this(), chunk] {
-        return format_lines(*plant, self->selection_, chunk);
+        std::string lines = format_lines(*plant, self->selection_, chunk);
+        return self->selection_.is_compressed && !lines.empty()
+                   ? compress_bytes(lines, kExportCompressionLevel)
+                   : lines;
       },
       [self = shared_from_this(), done](std::string lines) {
         lines.empty() ? self->read_chunk(done) : done(std::move(lines));

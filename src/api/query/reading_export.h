@@ -40,9 +40,11 @@ struct ExportSelection {
   // Each is set if that name has belonged to several sensors or objects.
   std::string sensor_name;
   std::string object_name;
+  // The client accepts zstd.
+  bool is_compressed = false;
 };
 
-// From the query parameters "sensor" and "object".
+// From the query parameters "sensor" and "object", and Accept-Encoding.
 absl::StatusOr<ExportSelection> parse_export_selection(
     const ApiContext& context, const HttpRequest& request, Interval interval);
 

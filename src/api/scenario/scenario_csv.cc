@@ -4,8 +4,8 @@
 
 #include <iterator>
 
-#include "absl/strings/str_replace.h"
 #include "api/scenario/scenario_text.h"
+#include "formats/csv/csv_cells.h"
 #include "scenario/request.h"
 #include "scenario/statistics/settling.h"
 #include "scenario/statistics/statistics.h"
@@ -25,16 +25,6 @@ constexpr std::string_view kPercentileColumns =
     "difference_p50,difference_p90";
 constexpr std::string_view kPartialColumns =
     ",partial,replications,requested_replications";
-
-// Quotes `text`, with a leading apostrophe if a spreadsheet would otherwise
-// evaluate it as a formula.
-std::string format_text_cell(const std::string& text) {
-  const bool is_formula =
-      text.find_first_of("=+-@\t\r\n") < text.size() &&
-      text.find_first_of("=+-@\t\r\n") == text.find_first_not_of(' ');
-  return fmt::format("\"{}{}\"", is_formula ? "'" : "",
-                     absl::StrReplaceAll(text, {{"\"", "\"\""}}));
-}
 
 void append_number_cell(const std::optional<double>& value, std::string& csv) {
   csv += ',';

@@ -1,12 +1,16 @@
 """Trends and long reads of history that a catch-up has stored in spans."""
 
+import csv
 import json
 import random
 import statistics
+import subprocess
 import time
 
+import pandas
 import pytest
 
+import twinwarp
 from local_cluster import parse_time, run_twinwarp
 from support.api_contract import (
     LINE_PLANT,
@@ -16,6 +20,7 @@ from support.api_contract import (
     check_error,
     create_reading,
 )
+from twinwarp import frames
 
 pytestmark = pytest.mark.quick
 
@@ -121,3 +126,65 @@ def test_long_history_equals_its_pages(api, start_time, readings):
     pages = [x for page in zip(times, times[1:]) for x in read_changes(*page)]
     assert len(pages) > 10_000
     assert read_changes(times[0], times[-1]) == pages
+
+
+def test_compressed_export_equals_the_plain_one(api, start_time, readings):
+    path = f"/v1/readings?to={start_time + 50 * MINUTE}"
+    plain = api.cluster.send_until_decided("GET", path).body
+
+    response = api.cluster.send_until_decided(
+        "GET", path, headers={"Accept-Encoding": "gzip, zstd"}
+    )
+
+    assert response.headers["Content-Encoding"] == "zstd"
+    assert len(response.body) < len(plain) / 4
+    assert subprocess.check_output(["zstd", "-d"], input=response.body) == plain
+
+
+def test_station_kpis_equal_those_of_each_object(api, start_time, readings):
+    query = {"from_": start_time, "to": start_time + 50 * MINUTE, "step": "20m"}
+
+    rows = api.get_json("/v1/kpis/stations", **query)["rows"]
+    table = api.send_request("GET", "/v1/kpis/stations", format="csv", **query).body
+
+    assert [row | {"area": None, "bottleneck": None} for row in rows] == [
+        step | step["object"] | {"object": name, "area": None, "bottleneck": None}
+        for name in ("weld", "seal")
+        for step in api.get_json("/v1/kpis", object=name, **query)["steps"]
+    ]
+    assert len(rows) == 6 and rows[0]["job_count"] > 3000
+    csv_rows = list(csv.DictReader(table.decode("utf-8-sig").splitlines()))
+    assert [{name: x[name] for name in rows[0]} for x in csv_rows] == [
+        {name: "" if value is None else str(value) for name, value in row.items()}
+        for row in rows
+    ]
+    response = api.send_request("GET", "/v1/kpis/stations", format="xml")
+    check_error(response, 400, "invalid", "must be json or csv")
+
+
+def test_data_frames_keep_times_and_values(api, start_time, readings):
+    interval = (start_time, start_time + 12 * MINUTE)
+    with twinwarp.Client(api.cluster.urls) as client:
+        frame = frames.fetch_readings(client, *interval, sensor="weld.current")
+        trend = frames.fetch_trend(client, "weld.current", *interval, "12m")
+        kpis = frames.fetch_station_kpis(client, *interval)
+
+    values = [None if pandas.isna(value) else value for value in frame["value"]]
+    assert list(zip((x.value for x in frame["time"]), values)) == readings[:720]
+    assert frame["original_time"].isna().all()
+    assert trend.index[0].value == interval[1]
+    assert list(trend["mean"]) == pytest.approx([frame["value"].mean()])
+    assert list(kpis["object"]) == ["weld", "seal"]
+    assert kpis["to"][0].value == interval[1]
+
+
+def test_parquet_file_equals_the_data_frame(api, start_time, readings, tmp_path):
+    pytest.importorskip("pyarrow")
+    interval = (start_time, start_time + 50 * MINUTE)
+    with twinwarp.Client(api.cluster.urls) as client:
+        frames.write_parquet(client, tmp_path / "readings.parquet", *interval)
+        expected = frames.fetch_readings(client, *interval)
+
+    actual = pandas.read_parquet(tmp_path / "readings.parquet")
+    pandas.testing.assert_frame_equal(actual, expected)
+    assert len(actual) > 26_000

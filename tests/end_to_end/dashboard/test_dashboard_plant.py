@@ -224,6 +224,11 @@ def test_alarm_and_bad_quality_are_shown_with_units_and_limits(api, browser):
     commit_readings(api, {"framing.current": 9})
     assert "alarm" not in browser.wait_for_text(current, "9 kA")
 
+    browser.select_option("[name=trend]", "framing.force")
+    browser.find_element("canvas[aria-label='Trend of framing.force']")
+    trend = browser.wait_for_text(".trend", "Unobserved")
+    assert format_local_time(alarm_time).split()[-1] in trend
+
 
 def test_silent_gateway_is_named_in_the_plant_view(api, browser):
     api.post_readings([], source=HOSTILE_NAME, watermark=time.time_ns())

@@ -41,6 +41,8 @@ interface TimeChartProps {
   times: number[];
   series: Series[];
   formatValue: (value: number) => string;
+  /** The value axis need not include 0. */
+  fitsValues?: boolean;
 }
 
 function createDatasets(
@@ -90,7 +92,7 @@ export function TimeChart(props: TimeChartProps): VNode {
             },
           },
           y: {
-            beginAtZero: true,
+            beginAtZero: !props.fitsValues,
             ticks: { callback: (value) => formatValue(Number(value)) },
           },
         },

@@ -117,6 +117,17 @@ export interface Sensor {
   max?: number;
 }
 
+export interface Trend {
+  points: {
+    time: string;
+    count: number;
+    min: number | null;
+    max: number | null;
+    mean: number | null;
+  }[];
+  unobserved: { from: string; to: string }[];
+}
+
 export interface ObjectState {
   type: string;
   area: string;

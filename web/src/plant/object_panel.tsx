@@ -9,6 +9,7 @@ import { useResource } from "../data/use_resource";
 import { BodyFlags } from "./body_panel";
 import { formatCatalogPath, type RevisionHistory } from "./reading_unit";
 import { SensorList } from "./sensor_list";
+import { SensorTrend } from "./sensor_trend";
 import { type TimeSelection, useInstant } from "./time_selection";
 
 const POLL_INTERVAL_MS = 1000;
@@ -86,12 +87,19 @@ export function ObjectPanel(props: {
           <h3>Sensors</h3>
           <ResourceView resource={catalog}>
             {({ sensors }) => (
-              <SensorList
-                state={state}
-                declaredSensors={sensors}
-                object={name}
-                history={props.history}
-              />
+              <>
+                <SensorList
+                  state={state}
+                  declaredSensors={sensors}
+                  object={name}
+                  history={props.history}
+                />
+                <SensorTrend
+                  key={name}
+                  sensors={sensors}
+                  selection={selection}
+                />
+              </>
             )}
           </ResourceView>
           <h3>Bodies</h3>

@@ -1,0 +1,207 @@
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+#include <nlohmann/json.hpp>
+
+#include "api/query/kpi_reader.h"
+#include "api/routes.h"
+#include "base/record_codec.h"
+#include "formats/csv/csv_cells.h"
+#include "http/request_parsing.h"
+
+namespace twinwarp {
+namespace {
+
+using nlohmann::json;
+
+constexpr std::int64_t kMaxStationRowCount = 100'000;
+// As a JSON value and as text, with a share of the station's accumulator.
+constexpr std::size_t kBytesPerStationRow = 4096;
+constexpr auto kStationColumns = std::to_array<std::string_view>(
+    {"object", "area", "from", "to", "job_count", "jobs_per_hour", "oee",
+     "first_pass_yield", "work_in_progress", "lead_time_seconds",
+     "working_share", "starved_share", "blocked_share", "down_share",
+     "setup_share", "off_shift_share", "observed_share", "covered_seconds"});
+
+// A SnapshotFunction. Returns each object that is or was a station, followed by
+// its sample.
+std::string encode_station_samples(const PlantVersion& plant,
+                                   const Snapshot& snapshot,
+                                   std::string_view /*argument*/) {
+  std::string bytes;
+  for (const ObjectState& state : snapshot.objects) {
+    const auto& object = plant.get_definition().objects[state.object];
+    if (!plant::is_station(object.type) &&
+        object.type != plant::ObjectType::kRemoved) {
+      continue;
+    }
+    append_record(bytes, state.object);
+    append_sized_bytes(bytes, encode_kpi_sample(take_kpi_sample(plant, snapshot,
+                                                                state.object)));
+  }
+  return bytes;
+}
+
+void append_csv_row(const json& row, std::string& csv) {
+  for (const std::string_view column : kStationColumns) {
+    const auto cell = row.find(column);
+    if (cell != row.end() && !cell->is_null())
+      csv += cell->is_string() ? format_text_cell(*cell) : cell->dump();
+    csv += column == kStationColumns.back() ? "\r\n" : ",";
+  }
+}
+
+struct StationKpiRequest {
+  Interval interval;
+  std::optional<Duration> step;
+  bool is_csv = false;
+  // At the end of the interval.
+  SharedPlantVersion plant;
+  std::vector<ObjectIndex> stations;
+};
+
+class StationKpiReader : public KpiReader {
+ public:
+  StationKpiReader(ApiContext& context, Responder responder,
+                   StationKpiRequest request, Quota::Reservation reservation)
+      : KpiReader(context, std::move(responder), {.function = "station_kpis"}),
+        request_(std::move(request)),
+        reservation_(std::move(reservation)) {
+    accumulators_.reserve(request_.stations.size());
+    for (const ObjectIndex station : request_.stations) {
+      accumulators_.emplace_back(context.service.get_genesis(), station,
+                                 request_.interval.from, request_.interval.to,
+                                 request_.step);
+    }
+  }
+
+ private:
+  const KpiAccumulator::Sample* find_next_sample() const override {
+    return accumulators_.empty() ? nullptr
+                                 : accumulators_.front().find_next_sample();
+  }
+
+  absl::Status add_sample(const PlantAnswer& answer) override {
+    absl::flat_hash_map<ObjectIndex, std::string_view> encoded_samples;
+    for (std::string_view bytes : answer.results) {
+      while (!bytes.empty()) {
+        const auto object = consume_record<ObjectIndex>(bytes);
+        encoded_samples[object] = consume_sized_bytes(bytes);
+      }
+    }
+    for (std::size_t index = 0; index < accumulators_.size(); ++index) {
+      // The counters of a station that a later revision adds are 0.
+      KpiSample sample;
+      if (const auto encoded = encoded_samples.find(request_.stations[index]);
+          encoded != encoded_samples.end()) {
+        TWINWARP_ASSIGN_OR_RETURN(sample, decode_kpi_sample(encoded->second));
+      }
+      accumulators_[index].add_sample(*answer.plant, sample);
+    }
+    return absl::OkStatus();
+  }
+
+  HttpResponse create_response() override {
+    json rows = take_rows();
+    if (!request_.is_csv) {
+      return create_json_response(
+          {{"consistency", "committed"}, {"rows", std::move(rows)}});
+    }
+    std::string csv = fmt::format("{}{}\r\n", kCsvByteOrderMark,
+                                  fmt::join(kStationColumns, ","));
+    for (const json& row : rows) append_csv_row(row, csv);
+    return {.content_type = "text/csv; charset=utf-8", .body = std::move(csv)};
+  }
+
+  json take_rows() {
+    const plant::PlantDefinition& plant = request_.plant->get_definition();
+    json rows = json::array();
+    for (std::size_t index = 0; index < accumulators_.size(); ++index) {
+      const plant::ObjectDefinition& station =
+          plant.objects[request_.stations[index]];
+      json report = accumulators_[index].take_report();
+      json steps = request_.step ? std::move(report["steps"])
+                                 : json::array({std::move(report)});
+      for (json& step : steps) {
+        json& row = rows.emplace_back(std::move(step["object"]));
+        row.erase("bottleneck");
+        row.update({{"object", std::string(station.name)},
+                    {"area", plant.areas[station.area]},
+                    {"from", step["from"]},
+                    {"to", step["to"]}});
+      }
+    }
+    return rows;
+  }
+
+  const StationKpiRequest request_;
+  const Quota::Reservation reservation_;
+  // By index in request_.stations.
+  std::vector<KpiAccumulator> accumulators_;
+};
+
+absl::Status start_station_reader(ApiContext& context,
+                                  const Responder& responder,
+                                  StationKpiRequest request) {
+  TWINWARP_ASSIGN_OR_RETURN(const std::int64_t step_count,
+                            count_kpi_steps(request.interval, request.step));
+  const auto& objects = request.plant->get_definition().objects;
+  for (ObjectIndex object = 0; object < objects.size(); ++object) {
+    if (plant::is_station(objects[object].type))
+      request.stations.push_back(object);
+  }
+  const std::int64_t row_count = step_count * std::ssize(request.stations);
+  if (row_count > kMaxStationRowCount) {
+    return absl::InvalidArgumentError(
+        fmt::format("{} stations in {} steps are more than {} rows",
+                    request.stations.size(), step_count, kMaxStationRowCount));
+  }
+  reserve_query_memory(context, row_count * kBytesPerStationRow,
+                       responder.on_result<Quota::Reservation>(
+                           [=, &context](Quota::Reservation reservation) {
+                             std::make_shared<StationKpiReader>(
+                                 context, responder, request,
+                                 std::move(reservation))
+                                 ->read_next_sample();
+                           }));
+  return absl::OkStatus();
+}
+
+absl::Status get_station_kpis(ApiContext& context, HttpRequest& request,
+                              const Responder& responder) {
+  TWINWARP_ASSIGN_OR_RETURN(const auto step,
+                            parse_duration_parameter(request, "step"));
+  const auto format = request.find_query("format").value_or("json");
+  if (format != "json" && format != "csv") {
+    return absl::InvalidArgumentError(
+        fmt::format("format={} must be json or csv", quote_text(format)));
+  }
+  return confirm_interval(
+      context, request, kDefaultKpiLength, responder,
+      [=, &context, is_csv = format == "csv"](Interval interval) {
+        const auto start = [=, &context](SharedPlantVersion plant) {
+          const absl::Status status = start_station_reader(
+              context, responder, {interval, step, is_csv, std::move(plant)});
+          if (!status.ok()) responder.send_error(status);
+        };
+        load_plant_version(context, interval.to,
+                           responder.on_result<SharedPlantVersion>(start));
+        return absl::OkStatus();
+      });
+}
+
+}  // namespace
+
+void add_station_kpi_routes(ApiContext& context) {
+  register_snapshot_function(context, "station_kpis", encode_station_samples);
+  context.router.add_route(
+      {.method = "GET",
+       .pattern = "/v1/kpis/stations",
+       .role = Role::kRead,
+       .query_parameters = {"from", "to", "step", "format"},
+       .confirmation = Confirmation::kBeforeRefusal,
+       .handler = bind_context(context, get_station_kpis)});
+}
+
+}  // namespace twinwarp
