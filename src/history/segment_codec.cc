@@ -10,12 +10,15 @@
 #include "history/change_codec.h"
 #include "history/codec.h"
 #include "history/entry_collector.h"
+#include "history/sensor_columns.h"
 
 namespace twinwarp {
 namespace {
 
 // journal/sealing.md has the time and the compression ratio of a part.
 constexpr std::size_t kPartReadingCount = 2048;
+// Fewer readings take less space in the last frame than in one of their own.
+constexpr std::size_t kMinPartReadingCount = 64;
 // About 6 MiB of readings.
 constexpr std::size_t kMaxUnpackedPartCount = 64;
 constexpr std::size_t kReservedBytesPerReading = 24;
@@ -47,13 +50,7 @@ class SegmentReader {
       packed_frame_ = frames_.end()[-2];
       frames_.erase(frames_.end() - 2);
     }
-    if (last_part_.compressed_checkpoint().empty()) return absl::OkStatus();
-    pb::Snapshot& checkpoint = *last_part_.mutable_checkpoint();
-    const std::uint64_t reading_digest = checkpoint.reading_digest();
-    absl::Status status =
-        parse_frame(last_part_.compressed_checkpoint(), checkpoint);
-    checkpoint.set_reading_digest(reading_digest);
-    return status;
+    return absl::OkStatus();
   }
 
   absl::StatusOr<std::string> read_packed_history() const {
@@ -62,9 +59,17 @@ class SegmentReader {
   }
 
   const pb::Segment& get_last_part() const { return last_part_; }
-  LpState unpack_checkpoint() const {
-    return {unpack_snapshot(last_part_.checkpoint()),
-            unpack_readings(last_part_.last_readings())};
+  absl::StatusOr<LpState> unpack_checkpoint() {
+    const pb::Snapshot* checkpoint = &last_part_.checkpoint();
+    if (!last_part_.compressed_checkpoint().empty()) {
+      auto* const parsed = Arena::CreateMessage<pb::Snapshot>(&arena_);
+      TWINWARP_RETURN_IF_ERROR(
+          parse_frame(last_part_.compressed_checkpoint(), *parsed));
+      parsed->set_reading_digest(checkpoint->reading_digest());
+      checkpoint = parsed;
+    }
+    return LpState{unpack_snapshot(*checkpoint),
+                   unpack_readings(last_part_.last_readings())};
   }
   std::size_t get_part_count() const { return frames_.size(); }
 
@@ -108,15 +113,25 @@ class SegmentReader {
   Arena part_arena_;
 };
 
-void unpack_part_readings(const pb::Segment& part,
-                          const SegmentSelection& selection,
-                          ReadingSet& readings) {
-  for (const Reading& reading : unpack_readings(part.readings())) {
+absl::StatusOr<std::vector<Reading>> list_part_readings(
+    const pb::Segment& part, std::optional<SensorIndex> sensor = std::nullopt) {
+  if (part.has_sensor_columns())
+    return unpack_sensor_columns(part.sensor_columns(), sensor);
+  return unpack_readings(part.readings());
+}
+
+absl::Status unpack_part_readings(const pb::Segment& part,
+                                  const SegmentSelection& selection,
+                                  ReadingSet& readings) {
+  TWINWARP_ASSIGN_OR_RETURN(const std::vector<Reading> unpacked,
+                            list_part_readings(part, selection.sensor));
+  for (const Reading& reading : unpacked) {
     if (selection.from < reading.time && reading.time <= selection.to &&
         reading.sensor == selection.sensor.value_or(reading.sensor)) {
       readings.insert(reading);
     }
   }
+  return absl::OkStatus();
 }
 
 std::vector<StateChange> unpack_part_changes(
@@ -204,19 +219,16 @@ bool SegmentEncoder::skip_part(const Segment& segment) {
 }
 
 std::string SegmentEncoder::encode_reading_part(const Segment& segment) {
-  const auto [first, last] = get_remaining_readings(segment);
-  auto end = first;
-  for (std::size_t count = 0; count < kPartReadingCount; ++count, ++end) {
-    if (end == last) return "";
-  }
+  auto [next, last] = get_remaining_readings(segment);
+  std::vector<Reading> readings;
+  for (; next != last && readings.size() < kPartReadingCount; ++next)
+    readings.push_back(*next);
+  if (readings.size() < kMinPartReadingCount) return "";
+  last_encoded_reading_ = readings.back();
+  reading_part_end_times_.push_back(readings.back().time);
   pb::Segment part;
-  pb::Readings& columns = *part.mutable_readings();
-  for (const Reading& reading : ReadingRange{first, end}) {
-    append_reading(reading, columns);
-    last_encoded_reading_ = reading;
-  }
-  reading_part_end_times_.push_back(columns.last_time());
-  return compress_bytes(part.SerializeAsString(), compression_level_);
+  *part.mutable_sensor_columns() = pack_sensor_columns(readings);
+  return compress_bytes(part.SerializeAsString(), kNoCompressionLevel);
 }
 
 std::string SegmentEncoder::finish_encoding(const Segment& segment) {
@@ -240,6 +252,11 @@ std::string SegmentEncoder::finish_encoding(const Segment& segment) {
       !bytes.empty() && time == snapshot.time && version == segment.version) {
     part.set_compressed_checkpoint(bytes);
     part.mutable_checkpoint()->set_reading_digest(snapshot.reading_digest);
+  } else if (collector_) {
+    // A scan of the readings alone so does not decode it.
+    part.set_compressed_checkpoint(compress_bytes(
+        pack_snapshot(snapshot).SerializeAsString(), compression_level_));
+    part.mutable_checkpoint()->set_reading_digest(snapshot.reading_digest);
   } else {
     *part.mutable_checkpoint() = pack_snapshot(snapshot);
   }
@@ -258,7 +275,7 @@ std::string SegmentEncoder::finish_encoding(const Segment& segment) {
   // The rest is a small share of a span, and a catch-up lacks CPU time.
   return std::move(encoded_) +
          compress_bytes(part.SerializeAsString(),
-                        part.compressed_checkpoint().empty()
+                        collector_ || part.compressed_checkpoint().empty()
                             ? compression_level_
                             : kFastCompressionLevel);
 }
@@ -274,11 +291,11 @@ absl::StatusOr<Segment> decode_segment(std::string_view encoded,
                                        Storage* spill_storage) {
   SegmentReader reader;
   TWINWARP_RETURN_IF_ERROR(reader.open_segment(encoded));
-  Segment segment{.checkpoint = reader.unpack_checkpoint(),
-                  .version = reader.get_last_part().version()};
+  Segment segment{.version = reader.get_last_part().version()};
+  TWINWARP_ASSIGN_OR_RETURN(segment.checkpoint, reader.unpack_checkpoint());
   for (std::size_t index = 0; index < reader.get_part_count(); ++index) {
     TWINWARP_ASSIGN_OR_RETURN(const pb::Segment* part, reader.read_part(index));
-    unpack_part_readings(*part, {}, segment.readings);
+    TWINWARP_RETURN_IF_ERROR(unpack_part_readings(*part, {}, segment.readings));
     if (spill_storage != nullptr && index >= kMaxUnpackedPartCount &&
         reader.is_reading_part(index)) {
       std::size_t chunk_allowance = SIZE_MAX;
@@ -350,7 +367,7 @@ absl::StatusOr<bool> EncodedSegmentScan::scan_part(SegmentVisitor& visitor) {
                                  SegmentSelection::Changes::kLastOfEachObject);
   }
   if (index == 0 && (selection.has_checkpoint || is_packed)) {
-    span.checkpoint = reader.unpack_checkpoint();
+    TWINWARP_ASSIGN_OR_RETURN(span.checkpoint, reader.unpack_checkpoint());
     if (selection.has_checkpoint) visitor.visit_checkpoint(span.checkpoint);
   }
   while (reader.is_reading_part(index) &&
@@ -364,7 +381,8 @@ absl::StatusOr<bool> EncodedSegmentScan::scan_part(SegmentVisitor& visitor) {
   }
   TWINWARP_ASSIGN_OR_RETURN(const pb::Segment* part, reader.read_part(index));
   ReadingSet readings;
-  if (selection.has_readings) unpack_part_readings(*part, selection, readings);
+  if (selection.has_readings)
+    TWINWARP_RETURN_IF_ERROR(unpack_part_readings(*part, selection, readings));
   std::vector<StateChange> changes = unpack_part_changes(*part, selection);
   if (!readings.empty())
     visitor.visit_readings({readings.begin(), readings.end()});
@@ -394,7 +412,8 @@ absl::StatusOr<ReadingSet> find_encoded_readings(std::string_view encoded,
       continue;
     }
     TWINWARP_ASSIGN_OR_RETURN(const pb::Segment* part, reader.read_part(index));
-    for (const Reading& reading : unpack_readings(part->readings())) {
+    TWINWARP_ASSIGN_OR_RETURN(const auto readings, list_part_readings(*part));
+    for (const Reading& reading : readings) {
       const auto match = keys.lower_bound({reading.time, reading.sensor});
       if (match != keys.end() && match->time == reading.time &&
           match->sensor == reading.sensor) {

@@ -14,7 +14,7 @@
 #include "history/segment_scan.h"
 
 // An encoded segment is a sequence of checksummed zstd frames, each with a
-// pb::Segment. Full parts of readings come first, and then parts of either
+// pb::Segment. Parts of readings come first, and then parts of either
 // changes or events. The last frame has the checkpoint and the remainder.
 // Packed history has a frame of its own, before the last. It is a span's, or
 // replaces all changes and events of one sealed segment.
@@ -44,7 +44,7 @@ class SegmentEncoder {
   // them. Must precede all steps. Requires: the segment has no packed history.
   void pack_changes_and_events(const Segment& segment);
 
-  // Returns false, and does nothing, if less than a full part remains.
+  // Returns false, and does nothing, if only finish_encoding remains.
   bool encode_part(const Segment& segment);
   // Omits the readings of one part. Returns false, like encode_part.
   bool skip_part(const Segment& segment);
@@ -58,7 +58,7 @@ class SegmentEncoder {
   // Returns whether another call must follow. Resets collector_ if it does not
   // support the entries.
   bool collect_entry_part(const Segment& segment);
-  // Both return an empty frame if less than a full part remains.
+  // Both return an empty frame if too little for a part remains.
   std::string encode_reading_part(const Segment& segment);
   template <typename Entry>
   std::string encode_entry_part(const EntryLog<Entry>& entries,

@@ -1,0 +1,258 @@
+#include "history/sensor_columns.h"
+
+#include <algorithm>
+#include <array>
+#include <bit>
+#include <cmath>
+#include <limits>
+#include <numeric>
+
+#include "history/codec.h"
+#include "history/residual_stream.h"
+
+namespace twinwarp {
+namespace {
+
+// How the values of one sensor map to integers. A form below kFloat32Form is a
+// number of decimal digits.
+enum ValueForm : std::uint8_t {
+  kFloat32Form = 5,
+  kFloat64Form,
+  kBooleanForm,
+  kValueFormCount
+};
+constexpr std::array<double, kFloat32Form> kDecimalScales = {1, 10, 100, 1000,
+                                                             10'000};
+
+// The result is lossy unless convert_to_value returns the number.
+std::uint64_t convert_to_integer(double number, unsigned form) {
+  if (form < kFloat32Form) {
+    return std::abs(number) < 1e14 ? std::llrint(number * kDecimalScales[form])
+                                   : 0;
+  }
+  if (form == kFloat32Form) {
+    return std::abs(number) <= std::numeric_limits<float>::max()
+               ? std::bit_cast<std::uint32_t>(static_cast<float>(number))
+               : 0;
+  }
+  if (form == kBooleanForm) return number != 0 ? 1 : 0;
+  return std::bit_cast<std::uint64_t>(number);
+}
+
+Value convert_to_value(std::uint64_t integer, unsigned form) {
+  if (form < kFloat32Form) {
+    return Value::from_number(
+        static_cast<double>(static_cast<std::int64_t>(integer)) /
+        kDecimalScales[form]);
+  }
+  if (form == kBooleanForm) return Value::from_boolean(integer != 0);
+  return Value::from_number(
+      form == kFloat32Form
+          ? std::bit_cast<float>(static_cast<std::uint32_t>(integer))
+          : std::bit_cast<double>(integer));
+}
+
+// A reading that is no resend, with sequence 0 and a number or boolean.
+struct Sample {
+  SensorIndex sensor = 0;
+  bool is_boolean = false;
+  // Among the distinct times.
+  std::uint32_t time_index = 0;
+  double number = 0;
+};
+
+unsigned select_value_form(std::span<const Sample> series) {
+  if (series.front().is_boolean) return kBooleanForm;
+  unsigned form = 0;
+  const auto is_exact = [&form](const Sample& sample) {
+    return convert_to_value(convert_to_integer(sample.number, form), form) ==
+           Value::from_number(sample.number);
+  };
+  while (form < kFloat64Form && !std::ranges::all_of(series, is_exact)) ++form;
+  return form;
+}
+
+// The streams of pb::SensorColumns other than the times.
+struct SeriesWriter {
+  // Requires: `series` has one sensor and type, in time order.
+  void append_series(std::span<const Sample> series) {
+    const unsigned form = select_value_form(series);
+    const SensorIndex sensor = series.front().sensor;
+    headers.append_residual(sensor - std::exchange(previous_sensor, sensor));
+    headers.append_residual(form);
+    headers.append_residual(series.size() -
+                            std::exchange(previous_count, series.size()));
+    // The mean step predicts each time.
+    const std::uint64_t step =
+        (series.back().time_index - series.front().time_index) /
+        std::max<std::size_t>(series.size() - 1, 1);
+    headers.append_residual(step - std::exchange(previous_step, step));
+    std::uint64_t predicted_index = 0;
+    std::uint64_t previous_integer = 0;
+    for (const Sample& sample : series) {
+      time_indexes.append_residual(sample.time_index - predicted_index);
+      predicted_index = sample.time_index + step;
+      const std::uint64_t integer = convert_to_integer(sample.number, form);
+      values.append_residual(integer -
+                             std::exchange(previous_integer, integer));
+    }
+  }
+
+  ResidualWriter headers;
+  ResidualWriter time_indexes;
+  ResidualWriter values;
+  std::uint64_t previous_sensor = 0;
+  std::uint64_t previous_count = 0;
+  std::uint64_t previous_step = 0;
+};
+
+void pack_times(std::span<const Time> times, pb::SensorColumns& columns) {
+  const auto get_delta = [&](std::size_t index) {
+    return static_cast<std::uint64_t>(times[index]) - times[index - 1];
+  };
+  std::uint64_t unit = 0;
+  for (std::size_t index = 1; index < times.size() && unit != 1; ++index)
+    unit = std::gcd(unit, get_delta(index));
+  ResidualWriter deltas;
+  for (std::size_t index = 1; index < times.size(); ++index)
+    deltas.append_residual(get_delta(index) / unit);
+  columns.set_first_time(times.empty() ? 0 : times.front());
+  columns.set_time_unit(unit);
+  *columns.mutable_time_deltas() = deltas.finish_stream();
+}
+
+absl::StatusOr<std::vector<Time>> unpack_times(
+    const pb::SensorColumns& columns) {
+  ResidualReader deltas;
+  TWINWARP_RETURN_IF_ERROR(deltas.open_stream(columns.time_deltas()));
+  std::vector<Time> times(deltas.get_remaining_count() + 1,
+                          columns.first_time());
+  for (std::size_t index = 1; index < times.size(); ++index) {
+    times[index] = static_cast<Time>(
+        times[index - 1] + deltas.read_residual() * columns.time_unit());
+  }
+  return times;
+}
+
+struct PackedSample {
+  SensorIndex sensor = 0;
+  std::uint32_t time_index = 0;
+  std::uint64_t integer = 0;
+  unsigned form = 0;
+};
+
+// Returns them in the order of their sensors.
+absl::StatusOr<std::vector<PackedSample>> unpack_samples(
+    const pb::SensorColumns& columns, std::size_t time_count,
+    std::optional<SensorIndex> selected_sensor) {
+  constexpr std::size_t kHeaderSize = 4;
+  ResidualReader headers;
+  ResidualReader time_indexes;
+  ResidualReader values;
+  TWINWARP_RETURN_IF_ERROR(headers.open_stream(columns.headers()));
+  TWINWARP_RETURN_IF_ERROR(time_indexes.open_stream(columns.time_indexes()));
+  TWINWARP_RETURN_IF_ERROR(values.open_stream(columns.values()));
+  std::vector<PackedSample> samples;
+  SensorIndex sensor = 0;
+  std::uint64_t count = 0;
+  std::uint64_t step = 0;
+  while (headers.get_remaining_count() >= kHeaderSize) {
+    sensor += headers.read_residual();
+    if (sensor > selected_sensor.value_or(sensor)) break;
+    const std::uint64_t form = headers.read_residual();
+    count += headers.read_residual();
+    step += headers.read_residual();
+    if (form >= kValueFormCount || count > values.get_remaining_count() ||
+        count > time_indexes.get_remaining_count()) {
+      return absl::DataLossError("sensor columns have an invalid header");
+    }
+    const bool is_selected = sensor == selected_sensor.value_or(sensor);
+    std::uint64_t time_index = 0;
+    std::uint64_t integer = 0;
+    for (std::uint64_t index = 0; index < count; ++index, time_index += step) {
+      time_index += time_indexes.read_residual();
+      integer += values.read_residual();
+      if (time_index >= time_count)
+        return absl::DataLossError("sensor columns have an invalid time index");
+      if (is_selected) {
+        samples.push_back({sensor, static_cast<std::uint32_t>(time_index),
+                           integer, static_cast<unsigned>(form)});
+      }
+    }
+  }
+  return samples;
+}
+
+}  // namespace
+
+pb::SensorColumns pack_sensor_columns(std::span<const Reading> readings) {
+  std::vector<Time> times;
+  std::vector<Sample> samples;
+  samples.reserve(readings.size());
+  pb::Readings others;
+  for (const Reading& reading : readings) {
+    const Value::Type type = reading.value.get_type();
+    if (reading.sequence != 0 || reading.value.is_resent() ||
+        (type != Value::Type::kNumber && type != Value::Type::kBoolean)) {
+      append_reading(reading, others);
+      continue;
+    }
+    if (times.empty() || times.back() != reading.time)
+      times.push_back(reading.time);
+    samples.push_back({reading.sensor, type == Value::Type::kBoolean,
+                       static_cast<std::uint32_t>(times.size() - 1),
+                       reading.value.get_number()});
+  }
+  const auto get_series_key = [](const Sample& sample) {
+    return std::uint64_t{sample.sensor} << 1 | (sample.is_boolean ? 1 : 0);
+  };
+  std::ranges::stable_sort(samples, {}, get_series_key);
+  SeriesWriter writer;
+  for (auto begin = samples.begin(); begin != samples.end();) {
+    const auto end = std::ranges::upper_bound(
+        begin, samples.end(), get_series_key(*begin), {}, get_series_key);
+    writer.append_series({std::exchange(begin, end), end});
+  }
+  pb::SensorColumns columns;
+  pack_times(times, columns);
+  *columns.mutable_headers() = writer.headers.finish_stream();
+  *columns.mutable_time_indexes() = writer.time_indexes.finish_stream();
+  *columns.mutable_values() = writer.values.finish_stream();
+  if (others.headers_size() > 0)
+    columns.set_other_readings(compress_bytes(others.SerializeAsString()));
+  return columns;
+}
+
+absl::StatusOr<std::vector<Reading>> unpack_sensor_columns(
+    const pb::SensorColumns& columns, std::optional<SensorIndex> sensor) {
+  TWINWARP_ASSIGN_OR_RETURN(const std::vector<Time> times,
+                            unpack_times(columns));
+  TWINWARP_ASSIGN_OR_RETURN(const std::vector<PackedSample> samples,
+                            unpack_samples(columns, times.size(), sensor));
+  // A counting sort by time, which keeps the order of the sensors.
+  std::vector<std::uint32_t> offsets(times.size() + 1);
+  for (const PackedSample& sample : samples) ++offsets[sample.time_index + 1];
+  std::partial_sum(offsets.begin(), offsets.end(), offsets.begin());
+  std::vector<Reading> readings(samples.size());
+  for (const PackedSample& sample : samples) {
+    readings[offsets[sample.time_index]++] = {
+        times[sample.time_index], sample.sensor, 0,
+        convert_to_value(sample.integer, sample.form)};
+  }
+  if (columns.other_readings().empty()) return readings;
+
+  TWINWARP_ASSIGN_OR_RETURN(const std::string bytes,
+                            decompress_bytes(columns.other_readings()));
+  pb::Readings others;
+  if (!others.ParseFromString(bytes))
+    return absl::DataLossError("sensor columns have invalid other readings");
+  for (const Reading& reading : unpack_readings(others)) {
+    if (reading.sensor == sensor.value_or(reading.sensor))
+      readings.push_back(reading);
+  }
+  std::ranges::inplace_merge(readings, readings.begin() + std::ssize(samples),
+                             ReadingOrder());
+  return readings;
+}
+
+}  // namespace twinwarp

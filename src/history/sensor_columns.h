@@ -1,0 +1,23 @@
+#pragma once
+
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "absl/status/statusor.h"
+#include "history/history.pb.h"
+#include "kernel/reading.h"
+
+// A lossless encoding of readings by sensor, in which a regular period and a
+// value that changes little take few bits. See journal/long-history.md.
+namespace twinwarp {
+
+// Requires: `readings` are in ReadingOrder.
+pb::SensorColumns pack_sensor_columns(std::span<const Reading> readings);
+
+// Returns the readings in ReadingOrder; only those of `sensor`, if it is set.
+// Errors are kDataLoss.
+absl::StatusOr<std::vector<Reading>> unpack_sensor_columns(
+    const pb::SensorColumns& columns, std::optional<SensorIndex> sensor);
+
+}  // namespace twinwarp
