@@ -29,6 +29,9 @@ void add_sensor_options(CLI::App& command, FeedOptions& options) {
       .add_option("--plant", options.plant_path,
                   "The cluster's plant file; required with an ingest token")
       ->check(CLI::ExistingFile);
+  command.add_flag(
+      "--plc-values", options.synthetic.has_plc_values,
+      "Analog values with few digits and little noise, at scan times");
   command
       .add_option("--skew", options.synthetic.skew,
                   "Share of the rate on the hot sensors")

@@ -25,6 +25,15 @@ double get_normal_value(const plant::SensorDefinition& sensor, double noise) {
   return minimum + width * (0.5 + 0.25 * noise);
 }
 
+double get_plc_value(const plant::SensorDefinition& sensor, double noise) {
+  const double value = get_normal_value(sensor, noise / 10);
+  // The range has 100 to 1,000 steps, unless those would be above 1.
+  const double scale = std::pow(
+      10, std::max(0.0, std::ceil(2 - std::log10(get_range_width(sensor)))));
+  const double rounded = std::round(value * scale) / scale;
+  return std::isfinite(rounded) ? rounded : value;
+}
+
 double get_alarm_value(const plant::SensorDefinition& sensor, double noise) {
   const double excess =
       std::max(1.0, get_range_width(sensor)) * (0.1 + 0.05 * noise);

@@ -10,6 +10,9 @@ namespace twinwarp {
 
 // Returns a value within the range of `sensor`. `noise` is in [-1, 1].
 double get_normal_value(const plant::SensorDefinition& sensor, double noise);
+// Likewise, but with few decimal digits, and within 3% of the range's width
+// of its middle.
+double get_plc_value(const plant::SensorDefinition& sensor, double noise);
 
 // Returns a value outside the range of `sensor`, which has a min or a max.
 double get_alarm_value(const plant::SensorDefinition& sensor, double noise);

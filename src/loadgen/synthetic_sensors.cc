@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cmath>
 #include <nlohmann/json.hpp>
 #include <utility>
 
@@ -153,6 +154,10 @@ void SyntheticSensors::run_scan(Scan& scan, Time end_time,
   const double max_jitter =
       std::min(kMaxJitter, scan.slot_duration *
                                static_cast<double>(scan.sensors.size()) / 2);
+  const auto scan_cycle = static_cast<Duration>(
+      std::pow(10, std::floor(std::log10(std::max(1.0, max_jitter)))));
+  const auto get_value =
+      options_.has_plc_values ? get_plc_value : get_normal_value;
   std::uniform_real_distribution<double> draw_unit;
   const auto step = static_cast<double>(end_time - time_);
   for (; scan.next_slot_offset < step;
@@ -167,9 +172,11 @@ void SyntheticSensors::run_scan(Scan& scan, Time end_time,
         ahead < scan.sensors.size()) {
       excursions_->prefetch_sensor(scan.sensors[ahead]);
     }
-    const Time time = time_ + 1 +
-                      static_cast<Duration>(scan.next_slot_offset +
-                                            max_jitter * draw_unit(random_));
+    const double jitter =
+        options_.has_plc_values ? 0 : max_jitter * draw_unit(random_);
+    Time time =
+        time_ + 1 + static_cast<Duration>(scan.next_slot_offset + jitter);
+    if (options_.has_plc_values) time += scan_cycle - time % scan_cycle;
     // The jitter may cross a switch, after which the sensor may not exist.
     if (!switches_.empty() && time > switches_.front().first) continue;
     const bool is_out_of_range = excursions_->is_out_of_range(index, time);
@@ -180,9 +187,8 @@ void SyntheticSensors::run_scan(Scan& scan, Time end_time,
     const plant::SensorDefinition& sensor = definition_->sensors[index];
     readings.push_back(
         {time, index, 0,
-         Value::from_number(is_out_of_range
-                                ? get_alarm_value(sensor, noise)
-                                : get_normal_value(sensor, noise))});
+         Value::from_number(is_out_of_range ? get_alarm_value(sensor, noise)
+                                            : get_value(sensor, noise))});
   }
   scan.next_slot_offset -= step;
 }

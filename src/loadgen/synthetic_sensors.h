@@ -30,6 +30,8 @@ struct SyntheticOptions {
   std::uint64_t seed = 1;
   // Readers report external tags, as of VINs, instead of generated IDs.
   bool has_real_ids = false;
+  // Periodic readings have few digits, little noise, and times without jitter.
+  bool has_plc_values = false;
 };
 
 // The sensors of a simulated plant. Discrete sensors and range transitions

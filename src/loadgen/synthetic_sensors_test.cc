@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include <numeric>
+#include <set>
 
 #include "loadgen/gateway_queue.h"
 #include "plant/file/plant_file.h"
@@ -43,6 +44,37 @@ TEST(SyntheticSensorsTest,
               150);
   EXPECT_GE(transition_count, 1500);
   EXPECT_THAT(was_in_range, testing::Each(true));
+}
+
+TEST(SyntheticSensorsTest, PlcValuesRepeatAndHaveDistinctScanTimes) {
+  const auto definition =
+      plant::parse_plant(
+          plant::generate_plant({.object_count = 3000, .lp_count = 20}).value())
+          .value();
+  SyntheticSensors sensors(
+      {definition, std::vector(definition->sensors.size(), true)},
+      {.transition_share = 0, .has_plc_values = true}, 0);
+  std::vector<Reading> readings;
+  while (sensors.generate_readings(kSecond, readings) < kSecond) {
+  }
+
+  std::erase_if(readings, [&](const Reading& reading) {
+    return definition->sensors[reading.sensor].kind !=
+           plant::SensorKind::kAnalog;
+  });
+  std::set<double> values;
+  for (const Reading& reading : readings) {
+    const double value = reading.value.get_number();
+    ASSERT_EQ(reading.time % kMillisecond, 0);
+    ASSERT_GE(value, definition->sensors[reading.sensor].min.value_or(value));
+    ASSERT_LE(value, definition->sensors[reading.sensor].max.value_or(value));
+    values.insert(value);
+  }
+  EXPECT_GT(readings.size(), 29'000);
+  EXPECT_LT(values.size(), 500);
+  EXPECT_EQ((std::set<Reading, ReadingOrder>(readings.begin(), readings.end())
+                 .size()),
+            readings.size());
 }
 
 TEST(DelayDistributionTest, HasTheQuantilesOfTheReferenceLoad) {
