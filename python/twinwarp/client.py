@@ -149,6 +149,27 @@ class Client:
         target = _build_target("kpis", from_=start, to=end, step=step)
         return self._request_json("GET", target)
 
+    def list_station_kpis(
+        self, start: Instant, end: Instant, *, step: Optional[str] = None
+    ) -> list[dict[str, Any]]:
+        """Returns a row for each station and step."""
+        target = _build_target("kpis", "stations", from_=start, to=end, step=step)
+        return self._read_interval(target)["rows"]
+
+    def get_trend(
+        self, sensor: str, start: Instant, end: Instant, step: str
+    ) -> dict[str, Any]:
+        """Returns the aggregates of each step, and the unobserved intervals."""
+        path = ("sensors", sensor, "trend")
+        return self._read_interval(_build_target(*path, from_=start, to=end, step=step))
+
+    def _read_interval(self, target: str) -> Any:
+        # A long interval takes longer than an attempt of other requests.
+        response = self.transport.send_until_decided(
+            "GET", target, timeout=self.timeout, attempt_timeout=self.timeout
+        )
+        return json.loads(response.data)
+
     def iterate_readings(
         self, start: Instant, end: Instant, *, sensor: Optional[str] = None
     ) -> Iterator[Reading]:

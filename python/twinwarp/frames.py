@@ -4,13 +4,12 @@ Needs the extra `frames`. All times are in UTC, with nanoseconds.
 """
 
 import itertools
-import json
 import os
 from typing import Any, Iterable, Mapping, Optional, Union
 
 import pandas
 
-from twinwarp.client import Client, _build_target
+from twinwarp.client import Client
 from twinwarp.model import Instant, Reading
 
 _ROW_GROUP_SIZE = 100_000
@@ -46,17 +45,6 @@ def _create_frame(rows: list[Mapping[str, Any]], *time_names: str) -> pandas.Dat
     return frame
 
 
-def _fetch_json(client: Client, *segments: str, **parameters: Any) -> Any:
-    # A long interval takes longer than an attempt of the client's other reads.
-    response = client.transport.send_until_decided(
-        "GET",
-        _build_target(*segments, **parameters),
-        timeout=client.timeout,
-        attempt_timeout=client.timeout,
-    )
-    return json.loads(response.data)
-
-
 def fetch_readings(
     client: Client, start: Instant, end: Instant, *, sensor: Optional[str] = None
 ) -> pandas.DataFrame:
@@ -73,18 +61,15 @@ def fetch_trend(
     client: Client, sensor: str, start: Instant, end: Instant, step: str
 ) -> pandas.DataFrame:
     """Returns count, min, max, mean and last, indexed by the end of each step."""
-    trend = _fetch_json(
-        client, "sensors", sensor, "trend", from_=start, to=end, step=step
-    )
-    return _create_frame(trend["points"], "time").set_index("time")
+    points = client.get_trend(sensor, start, end, step)["points"]
+    return _create_frame(points, "time").set_index("time")
 
 
 def fetch_station_kpis(
     client: Client, start: Instant, end: Instant, *, step: Optional[str] = None
 ) -> pandas.DataFrame:
     """Returns a row for each station and step."""
-    kpis = _fetch_json(client, "kpis", "stations", from_=start, to=end, step=step)
-    return _create_frame(kpis["rows"], "from", "to")
+    return _create_frame(client.list_station_kpis(start, end, step=step), "from", "to")
 
 
 def write_parquet(

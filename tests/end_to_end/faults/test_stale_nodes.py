@@ -86,6 +86,8 @@ def list_requests(plant, at):
     reads += [
         ("/v1/objects/{name}", "gun", "consistency=speculative"),
         ("/v1/readings", "", f"sensor=weld.status&{interval}"),
+        ("/v1/kpis/stations", "", interval),
+        ("/v1/sensors/{name}/trend", "weld.status", interval),
         ("/v1/late-readings", "", f"sensor=weld.status&{interval}"),
         ("/v1/alarms", "", f"area=annex&{instant}"),
         ("/v1/estimates", "", f"area=annex&{instant}"),
