@@ -5,7 +5,7 @@ Needs the extra `frames`. All times are in UTC, with nanoseconds.
 
 import itertools
 import os
-from typing import Any, Iterable, Mapping, Optional, Union
+from typing import Any, Iterable, Optional, Union
 
 import pandas
 
@@ -38,7 +38,7 @@ def _create_reading_frame(readings: list[Reading]) -> pandas.DataFrame:
     )
 
 
-def _create_frame(rows: list[Mapping[str, Any]], *time_names: str) -> pandas.DataFrame:
+def _create_frame(rows: list[dict[str, Any]], *time_names: str) -> pandas.DataFrame:
     frame = pandas.DataFrame(rows, columns=None if rows else time_names)
     for name in time_names:
         frame[name] = pandas.to_datetime(frame[name], utc=True)

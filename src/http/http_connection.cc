@@ -301,10 +301,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
                         &Connection::finish_response);
     }
     chunk_source_ = std::move(response.chunk_source);
-    has_zstd_chunks_ =
-        std::ranges::any_of(response.headers, [](const auto& entry) {
-          return entry.first == "Content-Encoding" && entry.second == "zstd";
-        });
+    has_zstd_chunks_ = response.content_type == "application/zstd";
     if (response.body.empty()) {
       return write_text(std::move(header), {}, &Connection::request_chunk);
     }

@@ -70,10 +70,17 @@ bool ExportSelection::matches_names(const plant::PlantDefinition& plant,
 
 absl::StatusOr<ExportSelection> parse_export_selection(
     const ApiContext& context, const HttpRequest& request, Interval interval) {
+  // Released clients send Accept-Encoding: zstd, but decode only a single
+  // frame.
+  const auto compression = request.find_query("compression");
+  if (compression.value_or("zstd") != "zstd") {
+    return absl::InvalidArgumentError(
+        fmt::format("compression={} must be zstd", quote_text(*compression)));
+  }
   auto selection =
       select_exported_readings(context, request.find_query("sensor"),
                                request.find_query("object"), interval);
-  if (selection.ok()) selection->is_compressed = accepts_zstd(request);
+  if (selection.ok()) selection->is_compressed = compression.has_value();
   return selection;
 }
 
@@ -125,18 +132,17 @@ absl::StatusOr<ExportSelection> select_exported_readings(
 }
 
 void ReadingExport::start_response(const Responder& responder) {
-  read_chunk(responder.on_result<std::string>(
-      [self = shared_from_this(), responder](std::string lines) {
-        HttpResponse response{
-            .content_type = "application/x-ndjson",
-            .body = std::move(lines),
-            .headers = {{"Vary", "Accept-Encoding"}},
-            .chunk_source = std::bind_front(&ReadingExport::read_chunk, self)};
-        // A zstd stream has at least one frame.
-        if (self->selection_.is_compressed && !response.body.empty())
-          response.headers.emplace_back("Content-Encoding", "zstd");
-        responder.send_response(std::move(response));
-      }));
+  read_chunk(responder.on_result<std::string>([self = shared_from_this(),
+                                               responder](std::string lines) {
+    const bool is_compressed = self->selection_.is_compressed;
+    // A zstd file has at least one frame.
+    if (is_compressed && lines.empty()) lines = compress_bytes("");
+    responder.send_response(
+        {.content_type =
+             is_compressed ? "application/zstd" : "application/x-ndjson",
+         .body = std::move(lines),
+         .chunk_source = std::bind_front(&ReadingExport::read_chunk, self)});
+  }));
 }
 
 void ReadingExport::send_window(std::vector<Reading> readings,

@@ -40,11 +40,10 @@ struct ExportSelection {
   // Each is set if that name has belonged to several sensors or objects.
   std::string sensor_name;
   std::string object_name;
-  // The client accepts zstd.
   bool is_compressed = false;
 };
 
-// From the query parameters "sensor" and "object", and Accept-Encoding.
+// From the query parameters "sensor", "object" and "compression".
 absl::StatusOr<ExportSelection> parse_export_selection(
     const ApiContext& context, const HttpRequest& request, Interval interval);
 

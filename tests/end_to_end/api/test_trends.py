@@ -129,16 +129,16 @@ def test_long_history_equals_its_pages(api, start_time, readings):
 
 
 def test_compressed_export_equals_the_plain_one(api, start_time, readings):
-    path = f"/v1/readings?to={start_time + 50 * MINUTE}"
-    plain = api.cluster.send_until_decided("GET", path).body
+    for end in (start_time, start_time + 50 * MINUTE):
+        path = f"/v1/readings?to={end}"
+        plain = api.cluster.send_until_decided("GET", path).body
 
-    response = api.cluster.send_until_decided(
-        "GET", path, headers={"Accept-Encoding": "gzip, zstd"}
-    )
+        body = api.send_request("GET", "/v1/readings", to=end, compression="zstd").body
 
-    assert response.headers["Content-Encoding"] == "zstd"
-    assert len(response.body) < len(plain) / 4
-    assert subprocess.check_output(["zstd", "-d"], input=response.body) == plain
+        assert subprocess.check_output(["zstd", "-d"], input=body) == plain
+    assert len(body) < len(plain) / 4
+    response = api.send_request("GET", "/v1/readings", compression="gzip")
+    check_error(response, 400, "invalid", "must be zstd")
 
 
 def test_station_kpis_equal_those_of_each_object(api, start_time, readings):
