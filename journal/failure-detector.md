@@ -29,6 +29,7 @@ early and unlimited. An eviction is late.
 - On a host with a load average of 140, ten reliefs for slowness followed each other within 11 s. Slowness of more than two nodes in 15 s now relieves none.
 - On 80 noisy machines, commit stalled for 3.0 and 2.3 s. Repeated reports raised suspicions faster than probes ended them, and the health check waited for an
   instant without any. One reply now suffices for it. Demoted nodes, which had no load, were also the first choice for the next silent node's LPs; they are now the last.
+- A coordinator with 10% packet loss kept a quorum, demoted the others, and had a lag of 5.3 s. It now resigns once three peers have found it silent.
 - A paused node's LPs moved twice, at the demotion and after the eviction. They now stay with their substitute.
 
 **Result.** In the scripted tests, two silent nodes of 14 add under 250 ms of lag, also with the coordinator, where the limit was 500 ms. So do five of 24.

@@ -559,7 +559,8 @@ void Coordinator::supervise_epoch() {
   membership_.send_probes(machine_.get_phase() == Phase::kBlocked);
   const pb::Member& self = *find_member(configuration_, context_.get_index());
   machine_.supervise_epoch(
-      {.is_relieved = self.state() == pb::Member::RELIEVED,
+      {.is_demoted = membership_.take_own_demotion(),
+       .is_relieved = self.state() == pb::Member::RELIEVED,
        .needs_new_epoch =
            membership_.get_highest_epoch() > configuration_.epoch() ||
            supervise_membership() || supervise_primaries()},

@@ -62,7 +62,8 @@ void CoordinatorMachine::supervise_epoch(const Supervision& supervision,
   // A slow coordinator would delay every round.
   const bool is_slow = phase_ == Phase::kActive && supervision.is_relieved &&
                        age > kRelievedResignationDelay;
-  const bool should_resign = is_slow || (is_retry_due && resigns_if_blocked_);
+  const bool should_resign = is_slow || supervision.is_demoted ||
+                             (is_retry_due && resigns_if_blocked_);
   if (!should_resign && !is_retry_due && !has_timed_out &&
       !supervision.needs_new_epoch) {
     return;

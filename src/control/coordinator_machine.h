@@ -40,6 +40,8 @@ class CoordinatorMachine {
     Duration clock_timeout = 0;
   };
   struct Supervision {
+    // See Membership::take_own_demotion.
+    bool is_demoted = false;
     // This node has no LPs because it is slow.
     bool is_relieved = false;
     bool needs_new_epoch = false;

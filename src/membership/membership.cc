@@ -23,6 +23,8 @@ constexpr Duration kCrashLoopWindow = kSecond;
 constexpr Duration kInitialRelief = 15 * kSecond;
 constexpr Duration kReliefLimit = 4 * kMinute;
 constexpr Duration kLongSuspension = 3 * kSecond;
+// A lossy link stalls about once in this time.
+constexpr Duration kAccusationLifetime = 3 * kSecond;
 // No probe shows that a node has a route to its peers again.
 constexpr Duration kDisconnectionQuarantine = 30 * kSecond;
 
@@ -254,6 +256,21 @@ bool Membership::has_suspects(const pb::Configuration& current) const {
          });
 }
 
+bool Membership::take_own_demotion() {
+  const Time now = context_.get_running_time();
+  std::erase_if(accusation_times_, [now](const auto& entry) {
+    return now - entry.second > kAccusationLifetime;
+  });
+  if (accusation_times_.size() <= kMaxFaultCount ||
+      now - own_demotion_time_ < kDemotionDuration) {
+    return false;
+  }
+  spdlog::warn("node {} resigns as the coordinator: {} peers found it silent",
+               context_.get_index(), accusation_times_.size());
+  own_demotion_time_ = now;
+  return true;
+}
+
 bool Membership::is_unable_to_join(NodeIndex index) const {
   const Node& node = nodes_.at(index);
   const FailureDetector::Probe& probe = detector_.get_probe(index);
@@ -265,6 +282,13 @@ bool Membership::is_unable_to_join(NodeIndex index) const {
 
 void Membership::record_failure_report(NodeIndex sender,
                                        const pb::FailureReport& report) {
+  // These arrive late, often after their epoch, because their link has stalled.
+  for (const pb::FailureReport::Silence& silence : report.silences()) {
+    if (silence.node() == context_.get_index() &&
+        silence.duration() >= context_.get_silence_timeout()) {
+      accusation_times_[sender] = context_.get_running_time();
+    }
+  }
   const auto found = nodes_.find(sender);
   // A report about an epoch that this node has already ended is resolved.
   if (found == nodes_.end() ||
@@ -285,8 +309,9 @@ void Membership::record_failure_report(NodeIndex sender,
   const auto suspect_member = [this](NodeIndex index, Duration silence) {
     if (is_member(index)) detector_.suspect_node(index, silence);
   };
-  for (const pb::FailureReport::Silence& silence : report.silences())
+  for (const pb::FailureReport::Silence& silence : report.silences()) {
     suspect_member(silence.node(), silence.duration());
+  }
   for (const NodeIndex index : report.suspects()) suspect_member(index, 0);
   std::erase_if(disconnections_, [this](const auto& entry) {
     return !is_recent(entry.second.report_time);
@@ -323,6 +348,7 @@ void Membership::record_join(const pb::Member& member) {
 
 void Membership::adopt_configuration(const pb::Configuration& configuration) {
   adopted_epoch_ = configuration.epoch();
+  accusation_times_.clear();
   own_epochs_.clear();
   for (auto& [index, node] : nodes_) {
     node.is_evicted = index >= context_.genesis.node_count();

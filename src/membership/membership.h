@@ -53,6 +53,9 @@ class Membership {
 
   // Whether a failure must end the epoch `current` at once.
   bool has_suspects(const pb::Configuration& current) const;
+  // Whether more peers than may be faulty have recently found this node silent.
+  // True at most once in kDemotionDuration, in case the peers are the cause.
+  bool take_own_demotion();
   // Whether `index` has recently asked to join, but fails the probes.
   bool is_unable_to_join(NodeIndex index) const;
   // The highest epoch that a probed node has acted in.
@@ -124,6 +127,9 @@ class Membership {
   // The health check waits until these have answered or failed.
   std::set<NodeIndex> checked_nodes_;
   FailureDetector detector_{context_};
+  // By peer: when it last reported this node silent for the silence timeout.
+  std::map<NodeIndex, Time> accusation_times_;
+  Time own_demotion_time_ = kInfinitePast;
   // By reporter and peer.
   std::map<std::pair<NodeIndex, NodeIndex>, Disconnection> disconnections_;
   std::uint64_t suspected_epoch_ = 0;

@@ -41,6 +41,9 @@ bool LoadBalancer::plan_moves(const pb::Configuration& configuration,
     lps.emplace_back(count, lp);
     reading_count += static_cast<double>(count);
   }
+  // Fewer readings in a window cannot be what keeps the node busy.
+  constexpr double kMinReadingCount = 20'000;
+  if (reading_count < kMinReadingCount) return false;
   std::ranges::sort(lps, std::greater());
   std::map<NodeIndex, double> shares;
   for (const auto& [node, load] : loads_) {

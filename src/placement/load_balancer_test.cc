@@ -25,7 +25,7 @@ class LoadBalancerTest : public ::testing::Test {
       load.set_window_number(window_count_);
       load.set_cpu_share(node == 2 ? 1 : other_share);
       for (LpIndex index = 0; index < (node == 2 ? busy_lp_count : 6); ++index)
-        (*load.mutable_reading_counts())[6 * node + index] = 1000;
+        (*load.mutable_reading_counts())[6 * node + index] = 50'000;
     }
     balancer.record_loads(report);
     return balancer.plan_primaries(configuration);

@@ -98,6 +98,19 @@ TEST_F(FailoverTest, ASlowAndAPausedControlNodeKeepTheLagBelow2Seconds) {
   }
 }
 
+TEST_F(FailoverTest, ACoordinatorWhoseLinksStallInTurnResigns) {
+  ScriptedCluster& cluster = start_cluster({.node_count = 8});
+  for (const NodeIndex peer : {5, 6, 7}) {
+    EXPECT_EQ(cluster.get_service(7).get_configuration().coordinator(), 0);
+    cluster.get_network().cut_links(0, {peer});
+    cluster.run_for(300 * kMillisecond);
+    cluster.get_network().heal_links();
+    cluster.run_for(200 * kMillisecond);
+  }
+  EXPECT_EQ(cluster.get_service(7).get_configuration().coordinator(), 1);
+  EXPECT_EQ(read_status(7).eviction_count(), 0);
+}
+
 TEST_F(FailoverTest, AFailoverDoesNotCountAgainstLateness) {
   ScriptedCluster& cluster = start_cluster({.node_count = 8});
   isolate_nodes({5});
