@@ -282,14 +282,16 @@ bool Membership::is_unable_to_join(NodeIndex index) const {
 
 void Membership::record_failure_report(NodeIndex sender,
                                        const pb::FailureReport& report) {
+  const auto found = nodes_.find(sender);
   // These arrive late, often after their epoch, because their link has stalled.
+  // A mutual silence is a stall of the link, and not of either machine.
   for (const pb::FailureReport::Silence& silence : report.silences()) {
-    if (silence.node() == context_.get_index() &&
-        silence.duration() >= context_.get_silence_timeout()) {
+    if (silence.node() == context_.get_index() && found != nodes_.end() &&
+        (silence.duration() >= context_.get_silence_timeout() ||
+         is_recent(found->second.demotion_time))) {
       accusation_times_[sender] = context_.get_running_time();
     }
   }
-  const auto found = nodes_.find(sender);
   // A report about an epoch that this node has already ended is resolved.
   if (found == nodes_.end() ||
       (!own_epochs_.empty() && report.epoch() < *own_epochs_.rbegin())) {

@@ -127,7 +127,7 @@ class Membership {
   // The health check waits until these have answered or failed.
   std::set<NodeIndex> checked_nodes_;
   FailureDetector detector_{context_};
-  // By peer: when it last reported this node silent for the silence timeout.
+  // By peer: when it last reported this node silent.
   std::map<NodeIndex, Time> accusation_times_;
   Time own_demotion_time_ = kInfinitePast;
   // By reporter and peer.

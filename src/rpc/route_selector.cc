@@ -166,13 +166,15 @@ void RouteSelector::search_alternatives(Key key, std::uint64_t attempt) {
 }
 
 // A peer that has just resumed or started answers on the current channel too.
+// The wait outlasts two retransmission timeouts of TCP on a lossy link.
 void RouteSelector::record_alternative(Key key, Channel channel) {
   const auto silence = silences_.find(key);
   if (silence == silences_.end() || silence->second.alternative ||
       silence->second.step_count < 2) {
     return;
   }
-  const Duration timeout = get_timeout(key.second);
+  const Duration timeout =
+      get_timeout(key.second) * (key.second == Lane::kLive ? 3 : 1);
   silence->second.alternative = channel;
   silence->second.next_step_time = tasks_.get_running_time() + timeout;
   host_.send_ping(get_channel(key.first, key.second), false, timeout,

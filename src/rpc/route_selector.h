@@ -33,8 +33,8 @@ class RouteSelector {
     NodeIndex self = 0;
     // The nodes below this may be relays. 0 disables detours.
     std::uint32_t node_count = 0;
-    // A detour takes three times this long: for a ping on the current channel,
-    // one on the others, and another on the current one.
+    // The interval of the steps: a ping on the current channel, then pings on
+    // the others.
     Duration live_timeout = 0;
     // For the lanes on which a ping may wait behind a transfer.
     Duration transfer_timeout = 0;
