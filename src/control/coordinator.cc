@@ -356,6 +356,9 @@ void Coordinator::handle_update(pb::NodeUpdate& update) {
         machine_.get_phase() != Phase::kBlocked) {
       return machine_.end_epoch();
     }
+    if (report.has_recovery_duration())
+      recovery_meter_->record_report(update.node(), report.recovery_duration(),
+                                     context_.get_running_time());
     const auto merged = reports_->add_report(update.node(), std::move(report));
     if (!merged) continue;
     if (driver_) driver_->record_broadcast(reports_->get_broadcast_wave());
@@ -460,6 +463,7 @@ void Coordinator::start_recovery() {
                  configuration_);
 
   reports_.emplace(configuration_);
+  recovery_meter_.emplace(context_.get_running_time());
   pb::Directive directive;
   directive.set_epoch(configuration_.epoch());
   directive.set_commit_time(proposer_.get_commit_time());
@@ -518,10 +522,11 @@ void Coordinator::activate_epoch() {
     context_.versions.record_settings(configuration_.settings());
     machine_.finish_activation(proposer_.get_commit_time(),
                                context_.get_running_time());
-    spdlog::info("epoch {} is active: coordinator={} commit_time={} {}",
+    spdlog::info("epoch {} is active: coordinator={} commit_time={} {} {}",
                  configuration_.epoch(), context_.get_index(),
                  format_time(proposer_.get_commit_time()),
-                 machine_.describe_phase_durations());
+                 machine_.describe_phase_durations(),
+                 recovery_meter_->describe_reports());
     state_.blocking_cause = {};
     state_.pacer.record_interruption(
         proposer_.get_commit_time(),

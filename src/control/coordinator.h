@@ -15,6 +15,7 @@
 #include "control/coordinator_state.h"
 #include "control/fence_table.h"
 #include "control/input_sequencer.h"
+#include "control/recovery_meter.h"
 #include "control/revision_switcher.h"
 #include "sources/hold_manager.h"
 
@@ -148,6 +149,7 @@ class Coordinator {
   InputSequencer sequencer_{context_, proposer_, clock_};
   // From the start of the recovery on.
   std::optional<ReportCollector> reports_;
+  std::optional<RecoveryMeter> recovery_meter_;
   // These await the activation.
   std::vector<pb::Grant> early_grants_;
   std::vector<pb::DurableWatermark> early_watermarks_;

@@ -146,6 +146,9 @@ void EpochSession::finish_recovery(const RecoveryOutcome& outcome) {
     runtime_.emplace(context_, state_, get_configuration(), monitor_,
                      recovery_->get_writer(), std::move(snapshot), statistics_);
   }
+  if (recovery_ && recovery_->has_lps())
+    report.set_recovery_duration(context_.clock.get_monotonic_time() -
+                                 start_time_);
   state_.tree.add_report(std::move(report));
 }
 

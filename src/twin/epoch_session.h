@@ -67,6 +67,7 @@ class EpochSession {
   NodeState& state_;
   const pb::Directive recover_;
   NodeStatistics& statistics_;
+  const Time start_time_ = context_.clock.get_monotonic_time();
   ParticipantMachine machine_;
   PeerMonitor monitor_;
 
