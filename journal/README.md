@@ -70,6 +70,7 @@ describes the code of its time. The [docs](../docs) describe the present.
 - [Sealing without hot spots](sealing.md)
 - [Damaged disks](disk-damage.md)
 - [Queries, export and body traces](read-path.md)
+- [Long history: trends, windows and smaller segments](long-history.md)
 - [Whole-plant queries over a tree](query-tree.md)
 - [Flow control for queries](query-flow-control.md)
 

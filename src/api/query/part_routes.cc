@@ -31,11 +31,15 @@ constexpr Duration kFirstLookback = 15 * kSecond;
 constexpr Duration kMaxLookback = 36 * kHour;
 // Then the last time at which it was present is narrowed down to this.
 constexpr Duration kExitTimePrecision = kMillisecond;
+// A part passes few LPs in this time, so the bisection of such an interval
+// reads only those.
+constexpr Duration kMaxLocalSearchLength = kMinute;
 
 // Precedes the JSON of a location.
 struct LocationHeader {
   Time arrival_time = 0;
   std::uint64_t previous_object = plant::kNoObject;
+  std::uint64_t object = plant::kNoObject;
 };
 
 // Returns nothing if the part is not in `snapshot`.
@@ -44,7 +48,8 @@ std::string locate_part(const PlantVersion& plant, const Snapshot& snapshot,
   const auto location = plant.find_part(snapshot, id);
   if (!location) return "";
   return encode_record(LocationHeader{location->arrival_time,
-                                      location->previous_object}) +
+                                      location->previous_object,
+                                      location->object}) +
          serialize_json(plant.describe_part(*location));
 }
 
@@ -426,8 +431,15 @@ class PartTracer : public std::enable_shared_from_this<PartTracer> {
     Time time = 0;
     if (present_time_) {
       if (absent_time_ - *present_time_ <= kExitTimePrecision) {
-        body_["last_seen"] = format_time(*present_time_);
-        return append_location({}, last_location_);
+        if (local_lps_.empty()) return trace_exit();
+        return query_location({.time = absent_time_}, {},
+                              &PartTracer::confirm_exit);
+      }
+      if (local_start_location_.empty() &&
+          absent_time_ - *present_time_ <= kMaxLocalSearchLength) {
+        local_interval_ = {*present_time_, absent_time_};
+        local_start_location_ = last_location_;
+        return restart_local_search(last_location_);
       }
       time = *present_time_ + (absent_time_ - *present_time_) / 2;
     } else {
@@ -438,7 +450,34 @@ class PartTracer : public std::enable_shared_from_this<PartTracer> {
       }
       time = std::max(search_start_time_, time_ - lookback);
     }
-    query_location({.time = time}, {}, &PartTracer::handle_probe);
+    query_location({.time = time}, local_lps_, &PartTracer::handle_probe);
+  }
+
+  // Adds the LP of `location` to those that the bisection reads.
+  void restart_local_search(const std::string& location) {
+    const LpIndex lp = context_.service.get_model().object_lps.at(
+        decode_record<LocationHeader>(location).object);
+    const auto position = std::ranges::lower_bound(local_lps_, lp);
+    if (position != local_lps_.end() && *position == lp) {
+      // Another LP has reported the location, so all must be read.
+      local_lps_.clear();
+    } else {
+      local_lps_.insert(position, lp);
+    }
+    present_time_ = local_interval_.from;
+    absent_time_ = local_interval_.to;
+    last_location_ = local_start_location_;
+    continue_search();
+  }
+
+  // The part has left local_lps_, but may have entered another LP.
+  void confirm_exit(const PlantAnswer& /*answer*/, std::string location) {
+    location.empty() ? trace_exit() : restart_local_search(location);
+  }
+
+  void trace_exit() {
+    body_["last_seen"] = format_time(*present_time_);
+    append_location({}, last_location_);
   }
 
   void handle_probe(const PlantAnswer& answer, std::string location) {
@@ -526,6 +565,11 @@ class PartTracer : public std::enable_shared_from_this<PartTracer> {
   std::optional<Time> present_time_;
   Time absent_time_ = 0;
   std::string last_location_;
+  // Unless empty, absent_time_ holds only for these LPs. The other two are the
+  // state of the bisection before that.
+  std::vector<LpIndex> local_lps_;
+  Interval local_interval_;
+  std::string local_start_location_;
 };
 
 absl::Status get_part(ApiContext& context, HttpRequest& request,
