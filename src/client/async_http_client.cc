@@ -12,6 +12,7 @@
 #include <boost/url/parse.hpp>
 #include <charconv>
 #include <chrono>
+#include <filesystem>
 #include <limits>
 #include <optional>
 #include <utility>
@@ -55,6 +56,45 @@ absl::StatusOr<Endpoint> parse_endpoint(const std::string& text) {
                     .authority = std::string(url->encoded_host_and_port())};
   if (endpoint.port == 0) endpoint.port = endpoint.uses_tls ? 443 : 80;
   return endpoint;
+}
+
+using SharedTlsContext = std::shared_ptr<asio::ssl::context>;
+
+absl::StatusOr<SharedTlsContext> create_tls_context(
+    const std::string& ca_file) {
+  auto context =
+      std::make_shared<asio::ssl::context>(asio::ssl::context::tls_client);
+  // Some systems prefer P-384, with which a handshake takes a node 6 ms.
+  SSL_CTX_set1_groups_list(context->native_handle(),
+                           "X25519:P-256:P-384:P-521");
+  error_code error;
+  if (ca_file.empty()) {
+    context->set_default_verify_paths(error);
+  } else {
+    context->load_verify_file(ca_file, error);
+    // The authority may be an intermediate one.
+    X509_VERIFY_PARAM_set_flags(SSL_CTX_get0_param(context->native_handle()),
+                                X509_V_FLAG_PARTIAL_CHAIN);
+  }
+  if (!error) return context;
+  return absl::InvalidArgumentError(
+      fmt::format("cannot load ca_file=\"{}\": {}", ca_file, error.message()));
+}
+
+// A failover opens many connections at once. Those of one thread share a
+// context, until `ca_file` changes.
+absl::StatusOr<SharedTlsContext> share_tls_context(const std::string& ca_file) {
+  thread_local std::pair<std::string, std::filesystem::file_time_type> last_key;
+  thread_local std::weak_ptr<asio::ssl::context> last_context;
+  std::error_code ignored;
+  const std::pair key(ca_file,
+                      std::filesystem::last_write_time(ca_file, ignored));
+  if (auto context = last_context.lock(); context && key == last_key)
+    return context;
+  TWINWARP_ASSIGN_OR_RETURN(auto context, create_tls_context(ca_file));
+  last_key = key;
+  last_context = context;
+  return context;
 }
 
 }  // namespace
@@ -138,24 +178,8 @@ class AsyncHttpClient::Connection
       return absl::InvalidArgumentError("token must not contain a line break");
     }
     if (!endpoint_.uses_tls) return absl::OkStatus();
-    tls_context_.emplace(asio::ssl::context::tls_client);
-    // Some systems prefer P-384, with which a handshake takes a node 6 ms.
-    SSL_CTX_set1_groups_list(tls_context_->native_handle(),
-                             "X25519:P-256:P-384:P-521");
-    error_code error;
-    if (options_.ca_file.empty()) {
-      tls_context_->set_default_verify_paths(error);
-    } else {
-      tls_context_->load_verify_file(options_.ca_file, error);
-      // The authority may be an intermediate one.
-      X509_VERIFY_PARAM_set_flags(
-          SSL_CTX_get0_param(tls_context_->native_handle()),
-          X509_V_FLAG_PARTIAL_CHAIN);
-    }
-    if (error) {
-      return absl::InvalidArgumentError(fmt::format(
-          "cannot load ca_file=\"{}\": {}", options_.ca_file, error.message()));
-    }
+    TWINWARP_ASSIGN_OR_RETURN(tls_context_,
+                              share_tls_context(options_.ca_file));
     tls_stream_.emplace(stream_, *tls_context_);
     tls_stream_->set_verify_mode(asio::ssl::verify_peer);
     tls_stream_->set_verify_callback(
@@ -267,7 +291,7 @@ class AsyncHttpClient::Connection
   Endpoint endpoint_;
   HostResolver resolver_;
   beast::tcp_stream stream_;
-  std::optional<asio::ssl::context> tls_context_;
+  SharedTlsContext tls_context_;
   std::optional<beast::ssl_stream<beast::tcp_stream&>> tls_stream_;
   beast::flat_buffer buffer_;
   http::request<http::string_body> request_;
