@@ -40,3 +40,17 @@ Delivered parts wait in records until depth 9. In slots they would grow a statio
 A part in transit is a pending event, which a handler cannot cancel. Its `InTransitRecord` gets the ID zero: queries count it as withdrawn, and it is dropped on arrival.
 
 The only additions to the usual paths are a flag test where a source numbers a part, and a comparison when an announced part reaches a transfer.
+
+## The reference plant
+
+Five nodes shared one machine with 32 cores and a load of about 150. The ground truth was `simulate` with another seed after 1 h. `twinwarp inventory` and `twinwarp change` return once their time is
+committed, which takes 2.2 s for a stop. In every run, all sampled objects had the listed bodies, and `verify` passed.
+
+| Request | Seconds | Changes of epoch |
+|---|---|---|
+| 94,588 bodies in all objects but the assemblies | 5.9, 5.8 | 3, 2 |
+| 6,212 bodies in the first tenth | 4.2 | 1 |
+| One `move_to` | 2.3, 2.4, 4.9 | 0, 0, 3 |
+
+The largest node peaked at 696 MB. The nodes fell silent about when the census was committed. Two changes followed: each group of 1,024 objects
+forwards one request for a census instead of one for each object, and a Bloom filter of 64 bits keeps a single correction from reporting all 95,000 parts.

@@ -125,3 +125,10 @@ groups:
         annotations:
           summary: The twin keeps disagreeing with the sensors of {{ $labels.object }}.
           action: "`twinwarp status` names the kind; check the sensor, its tag and the plant file."
+      - alert: TwinwarpThresholdAhead
+        expr: min by (job, object, part_count) (twinwarp_forecast_threshold_seconds) < 3600
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.object }} will probably hold {{ $labels.part_count }} parts within an hour."
+          action: "`GET /v1/forecast` has the times; try a remedy as a what-if."

@@ -51,7 +51,8 @@ tests:
       - {series: 'twinwarp_rolled_back_events_total{job="twinwarp"}', values: 0+300000x30}
       - {series: 'twinwarp_cluster_failed_objects{job="twinwarp"}', values: 1x30}
       - {series: 'twinwarp_sensor_disagreement_seconds{job="twinwarp", object="weld"}', values: 60+60x30}
+      - {series: 'twinwarp_forecast_threshold_seconds{job="twinwarp", object="store", part_count="at_most 0"}', values: 900x30}
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 30m
-        exp_samples: [{labels: "{}", value: 17}]
+        exp_samples: [{labels: "{}", value: 18}]

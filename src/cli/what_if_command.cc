@@ -150,6 +150,16 @@ json parse_precision(const std::string& text) {
   return {{"kpi", kpi}, {"half_width", parse_value(half_width)}};
 }
 
+json parse_threshold(const std::string& text) {
+  const bool is_upper_bound = text.find("<=") != std::string::npos;
+  const auto [object, count] = split_argument(
+      text, is_upper_bound ? "<=" : ">=", "OBJECT<=COUNT or OBJECT>=COUNT");
+  json threshold = {{"object", object}};
+  threshold["part_count"][is_upper_bound ? "at_most" : "at_least"] =
+      parse_value(count);
+  return threshold;
+}
+
 json create_request(const WhatIfOptions& options) {
   json request = {{"changes", json::array()}};
   if (!options.request_file.empty()) {
@@ -375,6 +385,14 @@ void add_request_options(CLI::App& group, WhatIfOptions& options) {
   add_parsed_option(
       group, options, "target", parse_target,
       "[AREA:]KPI>=NUMBER or <=: report the probability of meeting it");
+  group
+      .add_option_function<std::string>(
+          "--threshold",
+          [&options](const std::string& text) {
+            options.fields["thresholds"].push_back(parse_threshold(text));
+          },
+          "OBJECT<=COUNT or >=: report when it first holds that many parts")
+      ->trigger_on_parse();
   add_field_option<std::string>(group, options, "sample-interval",
                                 "The resolution of the time series");
   add_field_option<std::string>(group, options, "name", "A label");

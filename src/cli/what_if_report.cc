@@ -27,7 +27,7 @@ std::string format_text(const json& value) {
 void localize_times(json& value, absl::TimeZone zone) {
   constexpr std::array kTimeFields = {"from",         "to",      "starved_from",
                                       "blocked_from", "left_at", "mean",
-                                      "p10",          "p90"};
+                                      "p10",          "p50",     "p90"};
   for (const auto& field : value.items()) {
     json& child = field.value();
     absl::Time time;
@@ -123,6 +123,20 @@ std::string format_watched_part(const json& departure) {
   return fmt::format("{} {}leaves {}", id,
                      status == "in_plant" ? "" : "has not started yet, and ",
                      format_pair(departure, format_departure));
+}
+
+std::string format_threshold(const json& threshold) {
+  const auto bound = threshold["part_count"].begin();
+  std::string text =
+      fmt::format("{} reaches part_count {} {} with probability {}",
+                  format_text(threshold["object"]),
+                  bound.key() == "at_most" ? "<=" : ">=", bound->dump(),
+                  format_probability(threshold));
+  for (const auto& [name, time] : threshold["time"].items()) {
+    if (!time.is_null())
+      text += fmt::format("; {} {}", name, format_text(time));
+  }
+  return text + "\n";
 }
 
 std::string format_deadlock(const json& seed, const json& cycle) {
@@ -261,6 +275,9 @@ std::string format_comparison(const json& result, const json& area,
     for (const json& departure : alternative["departures"])
       text += format_text(alternative["name"]) + ": " +
               format_watched_part(departure);
+    for (const json& threshold : alternative.value("thresholds", json::array()))
+      text +=
+          format_text(alternative["name"]) + ": " + format_threshold(threshold);
     for (const json& deadlock : alternative.value("deadlocks", json::array()))
       text += format_text(alternative["name"]) + ": " +
               format_deadlock(deadlock["seed"], deadlock["objects"]);
@@ -290,6 +307,8 @@ std::string format_findings(const json& result) {
   for (const json& departure : result["departures"]) {
     text += format_watched_part(departure);
   }
+  for (const json& threshold : result.value("thresholds", json::array()))
+    text += format_threshold(threshold);
   for (const json& run : result["runs"]) {
     for (const json& cycle : run["deadlocks"]) {
       text += format_deadlock(run["seed"], cycle);

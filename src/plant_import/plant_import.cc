@@ -1,6 +1,7 @@
 #include "plant_import/plant_import.h"
 
 #include <fmt/format.h>
+#include <re2/re2.h>
 
 #include <algorithm>
 #include <cmath>
@@ -158,7 +159,13 @@ class PlantBuilder {
 
   // Reports `error` at the cell that it comes from. Returns false if there is
   // none.
-  bool locate_error(const plant::PlantError& error) const {
+  bool locate_error(plant::PlantError error) const {
+    static const RE2 kThresholdField(R"(thresholds\[(\d+)\]\.(.*))");
+    if (std::size_t index = 0; RE2::FullMatch(
+            std::string(error.field), kThresholdField, &index, &error.field)) {
+      error.section = "thresholds";
+      error.index = index;
+    }
     const Entry* const entry = find_entry(error);
     if (entry == nullptr) return false;
     const std::string reason =
@@ -300,6 +307,7 @@ class PlantBuilder {
     if (kind == TableKind::kShifts) return add_shift(row);
     if (kind == TableKind::kLinks) return add_link(row);
     if (has_invalid_cell(row)) return;
+    if (kind == TableKind::kThresholds) return add_threshold(row);
     if (kind == TableKind::kCycleTimes) return add_cycle_time(row);
     kind == TableKind::kHolidays ? add_holiday(row) : add_changeover(row);
   }
@@ -398,6 +406,13 @@ class PlantBuilder {
     if (row.values.contains("shift") && kind != "break")
       interval["name"] = row.values["shift"];
     calendar->fields[kind == "break" ? "breaks" : "shifts"].push_back(interval);
+  }
+
+  void add_threshold(const Row& row) {
+    Entry& entry = sections_["thresholds"].emplace_back(create_entry(row));
+    entry.fields["object"] = get_text(row, "object");
+    entry.fields["part_count"][get_text(row, "bound")] =
+        row.values.value("part_count", Json());
   }
 
   void add_holiday(const Row& row) {

@@ -35,6 +35,15 @@ std::string convert_to_text(std::string_view cell, CellType type,
   return value.ok() ? value->dump() : "error";
 }
 
+TEST(PlantImportTest, ImportsThresholdsAndLocatesTheirErrors) {
+  const std::string table = "Object,Bound,Part count\nweld,At most,0\n";
+  EXPECT_EQ(import_json({{"o", kObjects}, {"t", table}})["thresholds"],
+            json::parse(R"([{"object":"weld","part_count":{"at_most":0}}])"));
+  EXPECT_THAT(
+      list_errors({{"o", kObjects}, {"t", table + "shed,at least,1"}}),
+      ElementsAre(testing::AllOf(HasSubstr("row 3"), HasSubstr("shed"))));
+}
+
 TEST(PlantImportTest, SpreadsheetExportEqualsCleanTable) {
   EXPECT_EQ(import_json({{"o",
                           "\xEF\xBB\xBFLine 1;;\r\n\r\n"

@@ -20,6 +20,7 @@ enum class TableKind : std::uint8_t {
   kChangeovers,
   kCycleTimes,
   kSensors,
+  kThresholds,
 };
 
 struct ColumnSchema {

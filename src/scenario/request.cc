@@ -260,7 +260,7 @@ std::string format_scenario_id(Time time, std::uint64_t number,
 
 bool has_changes(const pb::ScenarioRequest& request) {
   return (!request.changes().empty() && request.changes() != "[]") ||
-         !request.alternatives().empty();
+         !request.alternatives().empty() || !request.thresholds().empty();
 }
 
 bool changes_behavior(const pb::ScenarioRequest& request) {
@@ -313,6 +313,16 @@ std::set<std::string> list_watched_parts(const pb::ScenarioRequest& request) {
     if (id.is_string()) ids.insert(id.get<std::string>());
   }
   return ids;
+}
+
+std::vector<plant::Threshold> list_thresholds(
+    const pb::ScenarioRequest& request) {
+  std::vector<plant::Threshold> thresholds;
+  for (const pb::ScenarioThreshold& entry : request.thresholds()) {
+    thresholds.push_back(
+        {entry.object(), entry.part_count(), entry.is_upper_bound()});
+  }
+  return thresholds;
 }
 
 std::string get_simulated_id(const pb::ScenarioRequest& request,

@@ -90,6 +90,8 @@ bool is_recordable(const plant::PlantDefinition& definition, Duration horizon,
 
 // Returns the ids of the "watch" changes.
 std::set<std::string> list_watched_parts(const pb::ScenarioRequest& request);
+std::vector<plant::Threshold> list_thresholds(
+    const pb::ScenarioRequest& request);
 
 // Returns the ID that the watched body `id` has in the runs.
 std::string get_simulated_id(const pb::ScenarioRequest& request,

@@ -275,6 +275,14 @@ void ScenarioService::query_forecast(const pb::ForecastQuery& query,
                                   kForecastQueryTimeout);
 }
 
+std::optional<pb::ScenarioRecord> ScenarioService::read_local_forecast() {
+  std::optional<Scheduler>& scheduler = implementation_->scheduler;
+  if (!scheduler) return std::nullopt;
+  absl::StatusOr<pb::ScenarioRecord> record = scheduler->read_forecast();
+  if (!record.ok()) return std::nullopt;
+  return *std::move(record);
+}
+
 ScenarioStatistics ScenarioService::get_statistics() const {
   const std::optional<Scheduler>& scheduler = implementation_->scheduler;
   return {scheduler ? scheduler->count_unfinished_scenarios() : 0,

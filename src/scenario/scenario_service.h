@@ -81,6 +81,8 @@ class ScenarioService {
 
   // As ForecastRecord::list_forecasts.
   void list_forecasts(std::uint32_t limit, Callback<pb::ScenarioRecords> done);
+  // Returns nothing unless this node is the scheduler and has a forecast.
+  std::optional<pb::ScenarioRecord> read_local_forecast();
   void read_forecast(pb::ScenarioRead::Detail detail,
                      Callback<pb::ScenarioRecord> done);
   // Every node must register the same functions before it handles messages.

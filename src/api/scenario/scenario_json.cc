@@ -7,6 +7,7 @@
 
 #include "api/scenario/scenario_question.h"
 #include "api/scenario/scenario_text.h"
+#include "api/scenario/threshold_json.h"
 #include "http/request_parsing.h"
 #include "model/revision/plant_edit.h"
 #include "plant/definition/event_rate.h"
@@ -127,6 +128,8 @@ json describe_request(const pb::ScenarioRequest& request) {
         {"kpi", request.precision().kpi()},
         {"half_width", request.precision().half_width()}};
   }
+  for (const pb::ScenarioThreshold& threshold : request.thresholds())
+    description["thresholds"].push_back(describe_threshold(threshold));
   if (!request.has_target()) return description;
   const pb::ScenarioTarget& target = request.target();
   json& bounds = description["target"] = {{"kpi", target.kpi()}};
@@ -256,7 +259,7 @@ absl::StatusOr<pb::ScenarioRequest> parse_scenario_request(
                                   "alternatives",   "sweep",
                                   "rank_by",        "parameters",
                                   "plant_scenario", "plant_differences",
-                                  "precision"});
+                                  "precision",      "thresholds"});
   if (object.value("plant", json()) != nullptr)
     fields.refuse_field("plant", "the object of a plant file");
   if (fields.parse_string("plant_scenario") == "")
@@ -294,6 +297,8 @@ absl::StatusOr<pb::ScenarioRequest> parse_scenario_request(
   if (target != nullptr) {
     TWINWARP_RETURN_IF_ERROR(parse_target(*target, *request.mutable_target()));
   }
+  TWINWARP_RETURN_IF_ERROR(
+      parse_request_thresholds(simulated, object, request));
   request.set_allows_earlier_fork(object.value("at", json()).is_null() &&
                                   !request.has_window_start() &&
                                   edit.delta.empty());

@@ -10,6 +10,7 @@
 
 #include "absl/strings/ascii.h"
 #include "api/scenario/scenario_text.h"
+#include "api/scenario/threshold_json.h"
 #include "scenario/request.h"
 #include "scenario/run/run_result.h"
 #include "scenario/statistics/ranking.h"
@@ -160,6 +161,7 @@ class ResultDescriber {
   void add_target_and_extension(const pb::ScenarioResult& result,
                                 std::optional<plant::AreaIndex> area,
                                 json& description) const {
+    add_threshold_estimates(plant_, request_, result, description);
     if (request_.has_target())
       description["target"] = describe_with_baseline(result, describe_target);
     if (result.has_settling()) {

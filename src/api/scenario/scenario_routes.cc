@@ -11,6 +11,7 @@
 #include "api/scenario/scenario_list.h"
 #include "api/scenario/scenario_result_json.h"
 #include "api/scenario/scenario_text.h"
+#include "api/scenario/threshold_json.h"
 #include "flow/overload_error.h"
 #include "http/request_parsing.h"
 #include "model/revision/plant_source.h"
@@ -450,6 +451,10 @@ void write_metrics(const ScenarioApi& api, MetricWriter& writer) {
                    static_cast<double>(statistics.active_worker_count));
   writer.add_gauge("scenario_baselines", "Baselines in this node's cache.",
                    static_cast<double>(statistics.baseline_count));
+  const auto plant = api.context.get_plant();
+  if (plant->thresholds.empty()) return;
+  if (const auto forecast = api.scenarios.read_local_forecast())
+    write_threshold_metrics(*plant, *forecast, writer);
 }
 
 }  // namespace

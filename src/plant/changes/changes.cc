@@ -7,6 +7,7 @@
 #include <set>
 
 #include "base/status.h"
+#include "plant/changes/thresholds.h"
 #include "plant/definition/field_error.h"
 #include "plant/definition/names.h"
 #include "plant/definition/parameters.h"
@@ -377,6 +378,14 @@ std::vector<Reading> create_fork_readings(const PlantDefinition& definition,
                           get_parameter_sensor(state.object, Parameter::kFork),
                           0, Value::from_number(uses_estimates ? 0 : 1)});
     }
+  }
+  for (const Reading& reading :
+       create_threshold_readings(definition.thresholds, 0, snapshot.time)) {
+    if (std::ranges::binary_search(snapshot.objects,
+                                   get_parameter_object(reading.sensor), {},
+                                   &ObjectState::object))
+      readings.insert(
+          std::ranges::upper_bound(readings, reading, ReadingOrder()), reading);
   }
   return readings;
 }

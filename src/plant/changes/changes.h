@@ -26,9 +26,10 @@ absl::StatusOr<std::vector<Reading>> convert_changes(
 
 // Returns the readings, at snapshot.time + 1 ns, that every Mode::kForecast run
 // from a live `snapshot` needs, a baseline too: they sample the next failures
-// and the end of current faults. `snapshot` may hold any subset of the objects.
-// The identities differ from those of convert_changes.
-// Without `uses_estimates`, the forecast keeps the modeled parameters.
+// and the end of current faults, and set the thresholds of the plant file.
+// `snapshot` may hold any subset of the objects. The identities differ from
+// those of convert_changes. Without `uses_estimates`, the forecast keeps the
+// modeled parameters.
 std::vector<Reading> create_fork_readings(const PlantDefinition& definition,
                                           const Snapshot& snapshot,
                                           bool uses_estimates = true);

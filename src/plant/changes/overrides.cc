@@ -5,6 +5,7 @@
 
 #include "plant/changes/removal.h"
 #include "plant/changes/retired_changes.h"
+#include "plant/changes/thresholds.h"
 #include "plant/flow/credit_mode.h"
 #include "plant/flow/exit_reservation.h"
 #include "plant/flow/ideal_time.h"
@@ -113,6 +114,8 @@ void apply_parameter_reading(Step& step, const Reading& reading) {
   }
   if (parameter == Parameter::kFork)
     return begin_forecast(step, reading.value.get_number() == 0);
+  if (parameter == Parameter::kThreshold)
+    return apply_threshold_reading(step, reading);
   if (is_retired(parameter)) {
     const auto selected = apply_retired_change(step, parameter, reading.value);
     if (!selected) return;

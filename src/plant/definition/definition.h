@@ -559,6 +559,16 @@ struct LaneStation {
 };
 
 // A validated and partitioned plant. Immutable once parse_plant returns it.
+// Is crossed when `object` first holds at most or at least `part_count` parts.
+struct Threshold {
+  bool operator==(const Threshold&) const = default;
+
+  ObjectIndex object = 0;
+  std::uint32_t part_count = 0;
+  bool is_upper_bound = false;
+};
+inline constexpr std::uint32_t kMaxThresholdCount = 100;
+
 struct PlantDefinition {
   std::optional<ObjectIndex> find_object(std::string_view name) const;
   // These two require: name_revision <= revision.
@@ -621,6 +631,8 @@ struct PlantDefinition {
   std::vector<LaneStation> lane_stations;
   // By how much the clocks of two sensors may differ.
   Duration clock_tolerance = 2 * kSecond;
+  // Every forecast records their crossings.
+  std::vector<Threshold> thresholds;
 
   NameTable object_names;
   NameTable sensor_names;

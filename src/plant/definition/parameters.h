@@ -44,15 +44,17 @@ enum class Parameter : std::uint32_t {
   kInventory,
   kMovePart,
   kRemovePart,
+  kThreshold,
 };
-inline constexpr std::array<std::string_view, 28> kParameterNames = {
+inline constexpr std::array<std::string_view, 29> kParameterNames = {
     "fork",        "stop_for",      "cycle_time", "interval",
     "travel_time", "dwell_time",    "mtbf",       "mttr",
     "capacity",    "count",         "batch_size", "rework_rate",
     "scrap_rate",  "calendar",      "overtime",   "variant_mix",
     "color_mix",   "watch",         "insert",     "remove",
     "add_sensor",  "remove_sensor", "selection",  "selected_value",
-    "order",       "inventory",     "move_part",  "remove_part"};
+    "order",       "inventory",     "move_part",  "remove_part",
+    "threshold"};
 
 inline constexpr SensorIndex kSensorsPerObject = 32;
 
@@ -93,8 +95,8 @@ constexpr bool is_area_parameter(ObjectType type, Parameter parameter) {
   return parameter != Parameter::kCalendar || follows_shifts(type);
 }
 
-// Whether users can set `parameter` on `object`, which excludes kFork. A spare
-// has the parameters of every type that it could become.
+// Whether users can set `parameter` on `object`, which excludes kFork and
+// kThreshold. A spare has the parameters of every type that it could become.
 bool has_parameter(const ObjectDefinition& object, Parameter parameter);
 
 struct StopChange {

@@ -55,6 +55,8 @@ struct PlantDraft {
 void read_calendars(FieldReader& file, PlantDraft& draft);
 void read_objects(FieldReader& file, PlantDraft& draft);
 void read_sensors(FieldReader& file, PlantDraft& draft);
+std::vector<Threshold> read_thresholds(FieldReader& file,
+                                       const PlantDefinition& plant);
 // Builds the links and checks the rules that involve several objects.
 void link_objects(PlantDraft& draft);
 // These require that there are no errors.

@@ -63,6 +63,7 @@ void read_draft(std::string_view text, std::size_t max_error_count,
   read_calendars(file, draft);
   read_objects(file, draft);
   read_sensors(file, draft);
+  draft.plant.thresholds = read_thresholds(file, draft.plant);
   file.reject_unread_fields();
   link_objects(draft);
   if (draft.errors.empty()) check_flow(draft);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <optional>
 
+#include "plant/changes/thresholds.h"
 #include "plant/flow/area_exits.h"
 #include "plant/flow/jobs.h"
 #include "plant/flow/routing.h"
@@ -464,6 +465,8 @@ void finish_event(AnyStep auto& step) {
   if (step.is_tracked()) [[unlikely]] {
     report_reader_vacancy(step);
   }
+  if (step.kIsGeneral && step.get_core().has_tracking_flag(kHasThresholds))
+    check_thresholds(step);
   update_activity_and_timer(step);
 }
 

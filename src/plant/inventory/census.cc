@@ -75,12 +75,34 @@ void reject_infeasible_placements(Step& step) {
     record_discrepancy(step, Discrepancy::kRejectedChange, id);
 }
 
-void schedule_census(Step& step, std::uint32_t abort_count) {
-  Time& start_time = step.upsert_record<CensusScheduleRecord>().start_time;
-  if (start_time >= step.get_time() + 1) return;
+std::uint64_t get_filter_bit(const PartId& id) {
+  return std::uint64_t{1} << draw_random_bits(id.high, 1, Purpose::kRouting,
+                                              id.low) %
+                                 64;
+}
+
+void request_census(Step& step, ObjectIndex receiver, std::uint64_t id_filter) {
+  send_inventory_message(step, receiver, InventoryStep::kSchedule,
+                         {.part = {.id = {.low = id_filter}}});
+}
+
+void forward_census_request(Step& step, std::uint64_t id_filter) {
+  auto& schedule = step.upsert_record<CensusScheduleRecord>();
+  if (schedule.start_time != step.get_time())
+    schedule = {.start_time = step.get_time()};
+  if ((id_filter & ~schedule.id_filter) == 0) return;
+  schedule.id_filter |= id_filter;
+  request_census(step, kCensusRoot, id_filter);
+}
+
+void schedule_census(Step& step, std::uint32_t abort_count,
+                     std::uint64_t id_filter) {
+  auto& schedule = step.upsert_record<CensusScheduleRecord>();
+  schedule.id_filter |= id_filter;
+  if (schedule.start_time > step.get_time()) return;
   const Duration delay = Duration{1}
                          << std::min(abort_count, kMaxBackoffExponent);
-  start_time = step.get_time() + delay;
+  schedule.start_time = step.get_time() + delay;
   send_inventory_message(step, kCensusRoot, InventoryStep::kStart,
                          {.number = abort_count}, delay);
 }
@@ -99,12 +121,18 @@ void broadcast_census(Step& step, const Message& message) {
                            kCensusGroupSize);
 }
 
-void abort_census(Step& step, std::uint32_t abort_count) {
+void start_census(Step& step, Message census) {
+  census.part.id.low =
+      std::exchange(step.upsert_record<CensusScheduleRecord>().id_filter, 0);
+  broadcast_census(step, census);
+}
+
+void abort_census(Step& step, const Message& census) {
   if (std::exchange(step.upsert_record<CensusScheduleRecord>().abort_time,
                     step.get_time()) == step.get_time())
     return;
   broadcast_census(step, {.flag = true});
-  schedule_census(step, abort_count + 1);
+  schedule_census(step, census.number + 1, census.part.id.low);
 }
 
 void join_census(Step& step) {
@@ -115,14 +143,16 @@ void join_census(Step& step) {
 
 // Whatever else happens in this instant has begun at depth 0, at an object
 // whose clocks it has advanced.
-void answer_census(Step& step, std::uint32_t abort_count) {
+void answer_census(Step& step, const Message& census) {
   const Core& core = step.get_core();
   if (core.updated_at == step.get_time() || core.has_tracking_flag(kIsLocked)) {
     return send_inventory_message(step, kCensusRoot, InventoryStep::kBusy,
-                                  {.number = abort_count});
+                                  census);
   }
-  for (const PartId& id : list_part_ids(step.get_view()))
-    send_to_home(step, InventoryStep::kPresence, id);
+  for (const PartId& id : list_part_ids(step.get_view())) {
+    if ((census.part.id.low & get_filter_bit(id)) != 0)
+      send_to_home(step, InventoryStep::kPresence, id);
+  }
   const StateView state = step.get_view();
   if (state.find_record<InventoryRecord>() == nullptr &&
       state.find_record<PlacementRecord>() == nullptr &&
@@ -223,7 +253,9 @@ void request_correction(Step& step, const PartCorrection& correction) {
     ++step.modify_record(inventory).received_count;
     return request_placement(step, correction.id, true);
   }
-  send_inventory_message(step, kCensusRoot, InventoryStep::kSchedule);
+  request_census(
+      step, step.get_index() / kCensusGroupSize * kCensusGroupSize,
+      correction.id == PartId{} ? UINT64_MAX : get_filter_bit(correction.id));
 }
 
 void handle_inventory_message(Step& step, ObjectIndex sender,
@@ -235,17 +267,19 @@ void handle_inventory_message(Step& step, ObjectIndex sender,
     case InventoryStep::kPresence:
       return update_part_request(step, sender, purpose, message);
     case InventoryStep::kSchedule:
-      return schedule_census(step, 0);
+      return step.get_index() == kCensusRoot
+                 ? schedule_census(step, 0, message.part.id.low)
+                 : forward_census_request(step, message.part.id.low);
     case InventoryStep::kStart:
-      return broadcast_census(step, message);
+      return start_census(step, message);
     case InventoryStep::kBusy:
-      return abort_census(step, message.number);
+      return abort_census(step, message);
     case InventoryStep::kRelay:
       return broadcast_census_message(step, InventoryStep::kCensus, message,
                                       step.get_index() + kCensusGroupSize, 1);
     case InventoryStep::kCensus:
       return message.flag ? step.erase_all_records<CensusParticipantRecord>()
-                          : answer_census(step, message.number);
+                          : answer_census(step, message);
     case InventoryStep::kTick:
       return handle_census_tick(step);
     case InventoryStep::kClaim:

@@ -49,12 +49,15 @@ struct PartClaimRecord {
   std::uint64_t is_removal = 0;
 };
 
-// On the object that starts each census.
+// On the object that starts each census, and on the first of each group, which
+// forwards only the kSchedule messages that add to it.
 struct CensusScheduleRecord {
   static constexpr RecordKind kKind = RecordKind::kCensusSchedule;
 
   Time start_time = kMinTime;
   Time abort_time = kMinTime;
+  // A Bloom filter of the requested IDs; other parts are not reported.
+  std::uint64_t id_filter = 0;
 };
 
 // On an object with requests or claims, during a census that has not been
@@ -77,7 +80,8 @@ enum class InventoryStep : std::uint16_t {
   // To the home object of the ID of `part`. `flag` asks for its removal.
   kRequest,
   kCancellation,
-  // To the first object. `number` counts the aborted attempts.
+  // To the first object. `number` counts the aborted attempts. These and the
+  // next two have a CensusScheduleRecord::id_filter as part.id.low.
   kSchedule,
   kStart,
   kBusy,

@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "kernel/random_schedule.h"
+#include "plant/generator/generator.h"
 #include "plant/inventory/inventory_request.h"
 #include "plant/testing/invariants.h"
 #include "plant/testing/random_plant.h"
@@ -133,6 +134,26 @@ TEST(InventoryTest, CensusWaitsForAnInstantWithoutOtherEvents) {
   EXPECT_THAT(list_ids(plant, "store"), ElementsAre("P0-0"));
   EXPECT_THAT(list_ids(plant, "weld"), IsEmpty());
   EXPECT_EQ(plant.get_totals().entered, 1);
+}
+
+TEST(InventoryTest, CorrectionsReachEveryGroupOfALargePlant) {
+  TestPlant plant(unwrap_result(generate_plant({3000, 20, 1})));
+  const json contents = list_contents(plant.run_until(kSecond));
+  std::vector<std::string> names;
+  for (const ObjectDefinition& object : plant.get_definition().objects) {
+    const std::string name(object.name);
+    if (object.type == ObjectType::kOven && contents[name].size() > 1)
+      names.push_back(name);
+  }
+  ASSERT_GE(plant.get_definition().find_object(names.back()), 1024);
+  const json id = contents[names.front()].back();
+  load_inventory(plant, kSecond + kMillisecond,
+                 {{names.back(), json::array()}});
+  correct_part(plant, kSecond + 3 * kMillisecond,
+               {{"part", id}, {"move_to", names.back()}});
+  EXPECT_THAT(list_ids(plant, names.back()),
+              ElementsAre(id.get<std::string>()));
+  EXPECT_EQ(plant.get_totals().adopted, 0);
 }
 
 TEST(InventoryTest, RejectsInventoryThatLacksAReading) {

@@ -129,6 +129,7 @@ enum class RecordKind : std::uint16_t {
   kCensusParticipant = 214,
   kSerialOffset = 215,
   kPartClaim = 216,
+  kThreshold = 217,
 };
 
 }  // namespace twinwarp::plant

@@ -21,7 +21,7 @@ class SpecializedStep : public BasicStep<kProfile, Context> {
 
   static bool is_applicable(const Core& core, MessageKind kind) {
     return !core.has_condition(~kPossibleConditions) &&
-           !core.has_tracking_flag(kIsTracked) &&
+           (core.tracking_flags & (kIsTracked | kHasThresholds)) == 0 &&
            (!Base::kHasOneSlot || core.slot_count == 1) &&
            (kHasSpecialRules || kind != MessageKind::kPart ||
             core.part_count < core.slot_count);

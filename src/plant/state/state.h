@@ -72,6 +72,8 @@ enum TrackingFlag : std::uint16_t {
   kIsInLine = 4096,
   // It has a SerialOffsetRecord.
   kHasSerialOffset = 16384,
+  // See plant/changes/thresholds.h.
+  kHasThresholds = 32768,
 };
 
 struct Part {

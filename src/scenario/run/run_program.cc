@@ -4,6 +4,7 @@
 
 #include "plant/changes/changes.h"
 #include "plant/changes/fork_state.h"
+#include "plant/changes/thresholds.h"
 #include "plant/definition/parameters.h"
 #include "scenario/request.h"
 
@@ -65,6 +66,12 @@ absl::StatusOr<std::vector<Reading>> RunInputs::convert_changes() const {
   }
   TWINWARP_ASSIGN_OR_RETURN(std::vector<Reading> changes,
                             convert_request_changes(definition, request));
+  for (const Reading& reading : plant::create_threshold_readings(
+           list_thresholds(request), plant::kFirstRequestThresholdKey,
+           std::max(request.fork_time(), request.window_start()))) {
+    changes.insert(std::ranges::upper_bound(changes, reading, ReadingOrder()),
+                   reading);
+  }
   // Watching a body changes no behavior, so the baseline does it too.
   std::erase_if(changes, [&](const Reading& change) {
     return is_baseline &&

@@ -4,6 +4,7 @@
 
 #include "base/cooperative_yield.h"
 #include "base/record_codec.h"
+#include "plant/changes/thresholds.h"
 #include "plant/kpi/deadlock.h"
 #include "plant/kpi/station_load.h"
 
@@ -47,6 +48,7 @@ void merge_outcome(const pb::RunOutcome& part, pb::RunOutcome& merged) {
   totals += get_part_totals(part);
   set_part_totals(totals, merged);
   merged.mutable_departures()->MergeFrom(part.departures());
+  merged.mutable_crossings()->MergeFrom(part.crossings());
 }
 
 void merge_interval(const pb::RunResult::Interval& part,
@@ -190,6 +192,11 @@ void KpiRecorder::record_final_state(const Snapshot& snapshot) {
     entry.set_object(departure.object);
     entry.set_time(departure.time);
   }
+  for (const auto& [key, time] : plant::list_threshold_crossings(snapshot)) {
+    pb::ThresholdCrossing& entry = *outcome.add_crossings();
+    entry.set_key(key);
+    entry.set_time(time);
+  }
   for (const plant::Wait& wait : plant::list_waits(*definition_, snapshot)) {
     append_record(*result_.mutable_waits(), wait);
   }
@@ -219,6 +226,11 @@ void complete_run_result(const plant::PlantDefinition& definition,
   }
   if (result.has_extension_interval())
     complete_interval(definition, *result.mutable_extension_interval());
+  auto& crossings = *result.mutable_outcome()->mutable_crossings();
+  std::sort(crossings.begin(), crossings.end(),
+            [](const auto& left, const auto& right) {
+              return left.key() < right.key();
+            });
   const auto waits = decode_array<plant::Wait>(result.waits());
   result.clear_waits();
   if (waits.empty()) return;

@@ -50,6 +50,9 @@ class Scheduler {
   // Must succeed before each handle_request.
   absl::Status prepare_request();
 
+  absl::StatusOr<pb::ScenarioRecord> read_forecast() {
+    return forecaster_.read_record(pb::ScenarioRead::RESULT);
+  }
   std::size_t count_unfinished_scenarios() const { return entries_.size(); }
 
  private:

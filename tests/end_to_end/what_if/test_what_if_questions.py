@@ -165,3 +165,10 @@ def test_options_build_the_request_and_the_report_is_text(api):
     for text in (newest["id"], "paint is starved from", "100%"):
         assert text in output
     assert re.search("P0-3 (has not started yet, and )?leaves at", output)
+
+
+def test_store_runs_dry_during_a_stop(run_example):
+    result = run_example("store-runs-dry")
+    (threshold,) = result["thresholds"]
+    delay = parse_time(threshold["time"]["p50"]) - parse_time(result["from"])
+    assert threshold["probability"] > 0.9 and 15 * MINUTE < delay < 60 * MINUTE

@@ -285,6 +285,13 @@ export interface Departure extends Probability {
   reason?: string;
 }
 
+export interface ThresholdEstimate extends Probability {
+  object: string;
+  part_count: { at_most?: number; at_least?: number };
+  /** Of the first crossing; null if too few runs have one. */
+  time: Record<"p10" | "p50" | "p90", string | null>;
+}
+
 export interface Target {
   kpi: string;
   area?: string;
@@ -300,6 +307,7 @@ export interface Totals {
 interface Outcome extends Totals {
   target?: Probability & { baseline?: Probability };
   departures: Departure[];
+  thresholds?: ThresholdEstimate[];
   extension?: { to: string; beyond: Totals; overall: Totals | null };
   /** Null for changes without a baseline. */
   is_settled?: boolean | null;

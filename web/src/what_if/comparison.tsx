@@ -10,6 +10,7 @@ import type {
 import {
   describeDeparture,
   describeTarget,
+  describeThreshold,
   formatProbabilityInterval,
   formatRunCount,
 } from "./result_answers";
@@ -101,6 +102,14 @@ export function ComparisonTable(props: {
       describeDeparture(departure, result)[0],
       ({ departures }) =>
         describeDeparture(departures[index], result).slice(1).join("; "),
+    ]);
+  }
+  for (const [index, threshold] of (result.thresholds ?? []).entries()) {
+    rows.push([
+      describeThreshold(threshold, runCount)[0],
+      ({ thresholds }) =>
+        thresholds &&
+        describeThreshold(thresholds[index], runCount).slice(1).join("; "),
     ]);
   }
   for (const [kpi, { label }] of Object.entries(KPIS)) {

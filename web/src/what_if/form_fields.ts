@@ -34,6 +34,7 @@ const DEFAULT_SETTINGS = {
   precision: "3",
   parameters: "estimated",
   target: "",
+  thresholds: "",
 };
 
 export type ChangeFields = typeof EMPTY_CHANGE;
@@ -44,9 +45,13 @@ export interface FormFields extends Settings {
   changes: ChangeFields[];
 }
 
-/** A precision needs five replications, and a target's probability needs all. */
-export function allowsPrecision({ replications, target }: Settings): boolean {
-  return Number(replications) >= 5 && target.trim() === "";
+/** A precision needs five replications, and a probability needs all. */
+export function allowsPrecision({
+  replications,
+  target,
+  thresholds,
+}: Settings): boolean {
+  return Number(replications) >= 5 && (target + thresholds).trim() === "";
 }
 
 /** Returns `defaults` with the strings that `source` has under the same keys. */

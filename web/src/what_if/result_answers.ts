@@ -13,6 +13,7 @@ import type {
   Probability,
   ScenarioResult,
   Target,
+  ThresholdEstimate,
 } from "../data/types";
 
 export function describeTarget({
@@ -95,6 +96,22 @@ export function describeDeparture(
   ];
 }
 
+export function describeThreshold(
+  threshold: ThresholdEstimate,
+  runCount: number,
+): Tile {
+  const { at_most, at_least } = threshold.part_count;
+  const bound = at_most === undefined ? `≥ ${at_least}` : `≤ ${at_most}`;
+  const times = Object.entries(threshold.time).flatMap(([name, time]) =>
+    time ? [`${name.toUpperCase()} ${formatDateTime(time)}`] : [],
+  );
+  return [
+    `${threshold.object} reaches ${bound} parts`,
+    formatRunCount(threshold.probability, runCount),
+    [formatProbabilityInterval(threshold), ...times].join("; "),
+  ];
+}
+
 /** Returns the answers to the questions of a request, with their intervals. */
 export function listAnswers(result: ScenarioResult, target?: Target): Tile[] {
   const { job_count: jobs } = result.plant;
@@ -133,5 +150,7 @@ export function listAnswers(result: ScenarioResult, target?: Target): Tile[] {
     addProbabilityTile(describeTarget(target), result.target);
     addProbabilityTile("The same in the baseline", result.target?.baseline);
   }
+  for (const threshold of result.thresholds ?? [])
+    answers.push(describeThreshold(threshold, runCount));
   return answers;
 }

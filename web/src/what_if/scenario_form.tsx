@@ -176,6 +176,10 @@ export function ScenarioForm(props: {
             {...bindField("target", "Target, in jobs")}
             placeholder="optional"
           />
+          <TextField
+            {...bindField("thresholds", "When does an object hold")}
+            placeholder="store <= 0; rack >= 20"
+          />
           {allowsPrecision(fields) && (
             <TextField
               {...bindField("precision", "Stop within ± jobs")}

@@ -22,10 +22,11 @@ const WINDOW = /^(.*?\d:\d\d)\s*(?:[-–/]|to)\s*(.+)$/;
 // A start in RFC 3339, whose UTC offset WINDOW would take for the end.
 const OFFSET_WINDOW =
   /^(.*?T[\d:.]+(?:Z|[+-]\d\d:\d\d))\s*(?:[-–/]|to)\s*(.+)$/;
+const THRESHOLD = /^\s*(.+?)\s*(<=|>=)\s*(\d+)\s*$/;
 const CHANGE_ERROR =
   /^(?:alternatives\[(\d+)\]\.)?changes\[(\d+)\]\.(\w+)(?:[^=:]*=.*?["\d}])?: (.*)/s;
 const SETTING_ERROR =
-  /^(name|horizon|window|shift|replications|precision|target)\b/;
+  /^(name|horizon|window|shift|replications|precision|target|thresholds)\b/;
 const FORM_FIELD_NAMES: Record<string, string> = {
   object: "target",
   area: "target",
@@ -94,6 +95,7 @@ export class RequestBuilder {
       ...period,
       replications: this.readCount("replications", fields.replications),
       precision: this.readPrecision(fields),
+      thresholds: this.readThresholds(fields.thresholds),
       parameters: fields.parameters === "modeled" ? "modeled" : undefined,
       baseline: fields.changes.length > 0,
       changes: this.commonChanges,
@@ -105,6 +107,19 @@ export class RequestBuilder {
           }
         : undefined,
     };
+  }
+
+  private readThresholds(text: string): object[] {
+    return text
+      .split(";")
+      .filter((entry) => entry.trim() !== "")
+      .map((entry) => {
+        const [, object, operator, count] = THRESHOLD.exec(entry) ?? [];
+        if (!object)
+          this.errors.thresholds = "Enter OBJECT <= COUNT or OBJECT >= COUNT.";
+        const bound = operator === "<=" ? "at_most" : "at_least";
+        return { object, part_count: { [bound]: Number(count) } };
+      });
   }
 
   /** Assigns an error of the server to the field that its message starts with. */
