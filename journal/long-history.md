@@ -25,6 +25,7 @@ version; the two clusters were not measured at the same moment, and the three ch
 | KPIs of 8 h in 48 steps, one after the other | 0.29, 0.31, 0.24 | 0.66, 0.55, 0.54 |
 
 With both versions running at the same time on 16 h of history, the KPIs took 0.52 to 0.72 s before and 0.59 to 0.80 s after.
+Three samples in flight then lowered 0.45 to 0.73 s to 0.36 to 0.58 s, likewise in six reads of each.
 A week of live segments was not measured. It is 20,160 reads of 30 s each.
 
 A trend aggregates the windows of an export on the node that got the request. Aggregating on the replicas would

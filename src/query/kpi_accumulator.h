@@ -32,6 +32,8 @@ class KpiAccumulator {
   KpiAccumulator(const pb::Genesis& genesis, std::optional<ObjectIndex> object,
                  Time from, Time to, std::optional<Duration> step);
 
+  // In the order in which they must be added.
+  const std::vector<Sample>& get_samples() const { return samples_; }
   // Returns null once all have been added.
   const Sample* find_next_sample() const {
     return sample_count_ < samples_.size() ? &samples_[sample_count_] : nullptr;

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+
 namespace twinwarp {
 
 absl::StatusOr<std::int64_t> count_kpi_steps(Interval interval,
@@ -18,28 +20,53 @@ absl::StatusOr<std::int64_t> count_kpi_steps(Interval interval,
   return (length + *step - 1) / *step;
 }
 
-void KpiReader::read_next_sample() {
-  const KpiAccumulator::Sample* sample = find_next_sample();
-  if (sample == nullptr) {
+void KpiReader::start_reading() {
+  samples_ = list_samples();
+  query_samples();
+}
+
+void KpiReader::query_samples() {
+  if (added_count_ == samples_.size()) {
     return context_.query_worker.respond_from_worker(
         responder_,
         [self = shared_from_this()] { return self->create_response(); });
   }
-  query_.reads_migrated_state =
-      sample->kind == KpiAccumulator::SampleKind::kAfterSwitch;
-  query_plant(context_, responder_.get_client(), {.time = sample->time}, query_,
-              responder_.on_result<PlantAnswer>(std::bind_front(
-                  &KpiReader::handle_answer, shared_from_this())));
+  // A node that has finished one sample so need not wait for the slowest. The
+  // first sample, by which the request is admitted, runs alone.
+  constexpr std::size_t kMaxPendingSampleCount = 3;
+  const std::size_t end =
+      std::min(samples_.size(),
+               added_count_ == 0 ? 1 : added_count_ + kMaxPendingSampleCount);
+  while (queried_count_ < end) {
+    const std::size_t index = queried_count_++;
+    query_.reads_migrated_state =
+        samples_[index].kind == KpiAccumulator::SampleKind::kAfterSwitch;
+    query_plant(
+        context_, responder_.get_client(), {.time = samples_[index].time},
+        query_,
+        [self = shared_from_this(), index](absl::StatusOr<PlantAnswer> answer) {
+          // An earlier sample may be waiting for that memory.
+          if (answer.ok()) answer->reservation.reset();
+          self->answers_.emplace(index, std::move(answer));
+          self->add_next_answer();
+        });
+  }
 }
 
-void KpiReader::handle_answer(PlantAnswer answer) {
+void KpiReader::add_next_answer() {
+  auto entry = answers_.extract(added_count_);
+  if (!entry) return;
+  if (!entry.mapped().ok())
+    return responder_.send_error(entry.mapped().status());
   context_.query_worker.run_task(
-      [self = shared_from_this(), answer = std::move(answer)] {
+      [self = shared_from_this(), answer = *std::move(entry.mapped())] {
         return self->add_sample(answer);
       },
       [self = shared_from_this()](const absl::Status& status) {
-        status.ok() ? self->read_next_sample()
-                    : self->responder_.send_error(status);
+        if (!status.ok()) return self->responder_.send_error(status);
+        ++self->added_count_;
+        self->query_samples();
+        self->add_next_answer();
       });
 }
 

@@ -21,8 +21,8 @@ class ReportReader : public KpiReader {
                      interval.to, step) {}
 
  private:
-  const KpiAccumulator::Sample* find_next_sample() const override {
-    return accumulator_.find_next_sample();
+  std::vector<KpiAccumulator::Sample> list_samples() const override {
+    return accumulator_.get_samples();
   }
 
   absl::Status add_sample(const PlantAnswer& answer) override {
@@ -60,7 +60,7 @@ absl::Status get_kpis(ApiContext& context, HttpRequest& request,
         TWINWARP_RETURN_IF_ERROR(count_kpi_steps(interval, step).status());
         std::make_shared<ReportReader>(context, responder, object, interval,
                                        step)
-            ->read_next_sample();
+            ->start_reading();
         return absl::OkStatus();
       });
 }

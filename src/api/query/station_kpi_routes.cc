@@ -77,9 +77,9 @@ class StationKpiReader : public KpiReader {
   }
 
  private:
-  const KpiAccumulator::Sample* find_next_sample() const override {
-    return accumulators_.empty() ? nullptr
-                                 : accumulators_.front().find_next_sample();
+  std::vector<KpiAccumulator::Sample> list_samples() const override {
+    if (accumulators_.empty()) return {};
+    return accumulators_.front().get_samples();
   }
 
   absl::Status add_sample(const PlantAnswer& answer) override {
@@ -163,7 +163,7 @@ absl::Status start_station_reader(ApiContext& context,
                              std::make_shared<StationKpiReader>(
                                  context, responder, request,
                                  std::move(reservation))
-                                 ->read_next_sample();
+                                 ->start_reading();
                            }));
   return absl::OkStatus();
 }
