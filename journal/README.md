@@ -132,6 +132,7 @@ describes the code of its time. The [docs](../docs) describe the present.
 - [Which station is the bottleneck](bottleneck.md)
 - [Production orders](orders.md)
 - [Inventories and manual corrections](inventory.md)
+- [Thresholds](thresholds.md)
 - [The speed of the plant's event handler](plant-handler-speed.md)
 - [Loading the large plant](plant-loading.md)
 - [The generated reference plant](reference-plant.md)

@@ -54,3 +54,5 @@ committed, which takes 2.2 s for a stop. In every run, all sampled objects had t
 
 The largest node peaked at 696 MB. The nodes fell silent about when the census was committed. Two changes followed: each group of 1,024 objects
 forwards one request for a census instead of one for each object, and a Bloom filter of 64 bits keeps a single correction from reporting all 95,000 parts.
+Afterwards, at a load of about 80, four moves took 2.4 to 2.6 s, and the three with a recorded epoch changed none. The whole inventory took 9.2 s with 5 changes of epoch, and a peak of 773 MB.
+So that stall is not solved, and its cause has not been isolated.
