@@ -101,6 +101,8 @@ TEST_F(InvariantCheckerTest, DetectsARefusedReadingInHistory) {
 }
 
 TEST_F(InvariantCheckerTest, DetectsARefusalOfAHoldingSource) {
+  // Readings with sequence 0 may break their watermark.
+  reading_.sequence = 1;
   EXPECT_THAT([&] { record_outcome(Admission::kTooLate, kSimulationStart); },
               throws_violation("holds the commit point"));
 }
