@@ -32,4 +32,8 @@ early and unlimited. An eviction is late.
 - A coordinator with 10% packet loss kept a quorum, demoted the others, and had a lag of 5.3 s. It now resigns once three peers have found it silent.
 - A paused node's LPs moved twice, at the demotion and after the eviction. They now stay with their substitute.
 
+**The length of the silence timeout.** On 80 noisy machines an epoch costs about 100 ms, so a shorter timeout loses. With `failure_timeout` at 200, 300 and 500 ms,
+one run each had 178, 72 and 35 epochs, and a lag p99 of 1,444, 1,033 and 716 ms; the client machine was noisy too. Four epochs in succession once committed nothing,
+so each such epoch now lengthens the timeout.
+
 **Result.** In the scripted tests, two silent nodes of 14 add under 250 ms of lag, also with the coordinator, where the limit was 500 ms. So do five of 24.

@@ -30,8 +30,9 @@ We kept static placement. A node that really cannot keep up is relieved of its L
 1,000,000 readings/s on one node's LPs gave a lag of up to 4.7 s, against 0.2 s when spread. A change of the primary among an LP's replicas copies nothing,
 so it lacks the main cost of the migration above. It can spread one node's work over three.
 
-Each node reports the CPU share of its protocol thread every second. Only a node above 70% counts its readings by LP, so a normal load pays nothing.
+Each node reports the CPU share of its protocol thread every second. Only a node above 70%, or one that limits ingest, counts its readings by LP, so a normal load pays nothing.
 The coordinator assumes that the share is proportional to the readings, and starts an epoch if the highest share falls by a fifth.
+The gain in lag is not measured, because the host was overloaded. There a starved node saturated at 39%, and in another run two of five hot LPs moved.
 
 **Failed neighbors.** The ring gave all LPs of eight failed neighbors to the same three nodes. The search for replicas now skips full nodes, and
 the primaries shift along chains of replicas until none has over twice its share. Rounding the limit up for each node allowed ten replicas with one LP for each node, and three primaries where two is the limit.

@@ -16,8 +16,8 @@ class TimeoutBackoff {
   // `minimum` is settings.failure_timeout.
   Duration get_timeout(Duration minimum) const {
     const Duration busy_timeout = std::max(
-        backlog_ / 2,
-        kTaskFactor * std::max(get_task_duration(), cluster_task_duration_));
+        {backlog_ / 2, minimum * (1 + failed_epoch_count_),
+         kTaskFactor * std::max(get_task_duration(), cluster_task_duration_)});
     return std::max({minimum, std::min(busy_timeout, kMaxFactor * minimum),
                      is_engine_starting() ? engine_start_timeout_ : 0});
   }
@@ -32,6 +32,9 @@ class TimeoutBackoff {
   // `backlog` is how far `commit_time` is from the time that could be
   // committed.
   void start_epoch(Time commit_time, Duration backlog) {
+    const bool has_failed = commit_count_ == 0 && commit_time == commit_time_;
+    failed_epoch_count_ =
+        has_failed ? std::min(failed_epoch_count_ + 1, kMaxFactor) : 0;
     commit_count_ = 0;
     commit_time_ = commit_time;
     backlog_ = backlog;
@@ -42,6 +45,7 @@ class TimeoutBackoff {
     if (commit_time > std::exchange(commit_time_, commit_time)) {
       commit_count_ = std::min(commit_count_ + 1, kStartingCommitCount);
       backlog_ = backlog;
+      failed_epoch_count_ = 0;
     }
     // The backlog does not grow while commit stalls, which a failure causes.
     backlog_ = std::min(backlog_, backlog);
@@ -78,6 +82,8 @@ class TimeoutBackoff {
   Duration engine_start_timeout_ = 0;
   // Since the start of the epoch.
   int commit_count_ = 0;
+  // The consecutive epochs before this one that have committed nothing.
+  int failed_epoch_count_ = 0;
   Time commit_time_ = kMinTime;
   Duration backlog_ = 0;
   Duration cpu_time_ = 0;

@@ -35,6 +35,16 @@ TEST(TimeoutBackoffTest, TimeoutFollowsTheBacklogButNotAStall) {
   EXPECT_EQ(backoff.get_timeout(kSetting), kSetting);
 }
 
+TEST(TimeoutBackoffTest, EachEpochWithoutACommitLengthensTheTimeout) {
+  TimeoutBackoff backoff;
+  for (const int factor : {1, 2, 3, 4, 4}) {
+    backoff.start_epoch(0, 0);
+    EXPECT_EQ(backoff.get_timeout(kSetting), factor * kSetting);
+  }
+  backoff.record_wave(1, 0, 0);
+  EXPECT_EQ(backoff.get_timeout(kSetting), kSetting);
+}
+
 TEST(TimeoutBackoffTest, TimeoutFollowsTheLongestRecentTask) {
   TimeoutBackoff backoff;
   for (const Time commit_time : {1, 2}) backoff.record_wave(commit_time, 0, 0);

@@ -15,7 +15,7 @@ void LoadBalancer::record_loads(const pb::Report& report) {
     Load& entry = loads_[node];
     // The report of a node without LPs is repeated until its next one.
     if (load.window_number() == entry.last.window_number()) continue;
-    entry.hot_count = load.cpu_share() > kHotCpuShare ? entry.hot_count + 1 : 0;
+    entry.hot_count = load.is_hot() ? entry.hot_count + 1 : 0;
     entry.last = load;
   }
 }

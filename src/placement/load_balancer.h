@@ -8,9 +8,6 @@
 
 namespace twinwarp {
 
-// A node that uses more of its protocol thread than this is hot.
-inline constexpr float kHotCpuShare = 0.7F;
-
 // Moves the primary roles of a hot node's busiest LPs to their other replicas,
 // which moves no data. See journal/load-migration.md.
 class LoadBalancer {

@@ -24,6 +24,7 @@ class LoadBalancerTest : public ::testing::Test {
       pb::NodeLoad& load = (*report.mutable_node_loads())[node];
       load.set_window_number(window_count_);
       load.set_cpu_share(node == 2 ? 1 : other_share);
+      load.set_is_hot(load.cpu_share() > 0.7F);
       for (LpIndex index = 0; index < (node == 2 ? busy_lp_count : 6); ++index)
         (*load.mutable_reading_counts())[6 * node + index] = 50'000;
     }

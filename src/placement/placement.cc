@@ -96,7 +96,7 @@ void place_on_ring(const std::vector<NodeIndex>& active,
   std::vector<std::size_t> counts(active.size());
   std::vector<int> lps(next.lps_size());
   std::iota(lps.begin(), lps.end(), 0);
-  std::ranges::stable_partition(lps, [&](int lp) {
+  std::stable_partition(lps.begin(), lps.end(), [&](int lp) {
     return std::ranges::binary_search(active, next.lps(lp).home());
   });
   for (const int lp : lps) {
