@@ -155,6 +155,8 @@ void RouteSelector::search_alternatives(Key key, std::uint64_t attempt) {
       channels.push_back({route, lane});
   } else {
     channels.push_back(get_channel(peer, Lane::kLive));
+    // If the whole link is cut, the live lane's search finds the relay.
+    record_call(peer, Lane::kLive);
   }
   std::erase(channels, get_channel(peer, lane));
   for (const Channel channel : channels) {
