@@ -375,13 +375,11 @@ TEST_F(ScenarioFaultTest, FormerMachineCompletesNoQuorum) {
   environment_.run_until(kMinute, [this] {
     return cluster_.get_machine(1).get_service() != nullptr;
   });
-  // The replacement votes, but cannot take part.
+  // The replacement votes, but cannot take part until this link is relayed.
   network.add_fault({[](NodeIndex sender, NodeIndex receiver) {
-                       return (sender == 1 && receiver == 0) ||
-                              (sender == 0 && receiver == 1);
-                     },
-                     0, Lane::kBulk});
-  environment_.run_for(kSecond);
+    return (sender == 1 && receiver == 0) || (sender == 0 && receiver == 1);
+  }});
+  environment_.run_for(500 * kMillisecond);
   ASSERT_FALSE(is_participant(cluster_.find_newest_configuration(), 1));
   ASSERT_NE(cluster_.get_machine(1).get_service(), nullptr);
   network.set_former_peers(1, {3, 4});
