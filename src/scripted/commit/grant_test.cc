@@ -213,12 +213,16 @@ class GrantedEventTest : public GrantTest {
   static constexpr NodeIndex kSender = 6;
   static_assert(kForwardingReceiver == kLeaf);
 
+  Reading create_forwarded_reading() const {
+    return {.time = held_time_ + 2,
+            .sensor = kSender,
+            .sequence = kForwardedSequence};
+  }
+
   // Returns the time of the event. No source holds the commit point before
   // granted_time_ afterwards.
   Time send_event_and_advance_source() {
-    const Reading reading{.time = held_time_ + 2,
-                          .sensor = kSender,
-                          .sequence = kForwardedSequence};
+    const Reading reading = create_forwarded_reading();
     EXPECT_EQ(
         wait_for_admission(submit_batch(kSender, {.readings = {reading}})),
         Admission::kAccepted);
@@ -252,11 +256,22 @@ TEST_F(GrantedEventTest, CommitWaitsForAnEventBatchInFlight) {
   EXPECT_EQ(read_commit_point(0).value(), granted_time_);
 }
 
+TEST_F(GrantedEventTest, TheFirstWaveAfterAnEventBatchCommitsOnlyBeforeIt) {
+  get_cluster().get_network().cut_links(kSender, {kLeaf});
+  const Reading reading = create_forwarded_reading();
+  const auto result = submit_batch(kSender, {.readings = {reading}});
+  get_cluster().run_for(5 * kMillisecond);
+  advance_slow_source(granted_time_);
+  get_cluster().run_for(2 * kStep);
+  ASSERT_EQ(wait_for_admission(result), Admission::kAccepted);
+  EXPECT_EQ(read_commit_point(0).value(), reading.time - 1);
+}
+
 // The parameter is the time in ms from a lost revocation to the grant's use.
 class VoidedGrantTest : public GrantTest,
                         public ::testing::WithParamInterface<int> {};
 INSTANTIATE_TEST_SUITE_P(Delays, VoidedGrantTest,
-                         ::testing::Range(60, 240, 30));
+                         ::testing::Range(60, 240, 10));
 
 TEST_P(VoidedGrantTest, AReadingIsInHistoryOnlyIfItIsAccepted) {
   get_cluster().get_network().cut_links(kLeaf, {0});
@@ -271,6 +286,30 @@ TEST_P(VoidedGrantTest, AReadingIsInHistoryOnlyIfItIsAccepted) {
   get_cluster().get_network().heal_links();
   get_cluster().run_for(4 * kStep);
   EXPECT_EQ(count_readings(0, kLeaf), is_accepted ? 2 : 1);
+}
+
+TEST_P(VoidedGrantTest, AGrantThatItsPrimaryCannotReplaceCommitsNoReading) {
+  ScriptedCluster& cluster = get_cluster();
+  cluster.get_network().cut_links(kLeaf, {0});
+  set_quorum_stalled(kLeaf, true);
+  const auto result =
+      submit_batch(kLeaf, {.readings = {{held_time_ + 2, kLeaf}}});
+  cluster.run_for(GetParam() * kMillisecond);
+  for (const NodeIndex parent : {11, 12})
+    cluster.get_network().cut_lane(kLeaf, parent, Lane::kLive);
+  for (const NodeIndex node : cluster.list_nodes()) {
+    if (node == kLeaf) continue;
+    submit_batch(node, {.source = std::to_string(node),
+                        .watermark = granted_time_ + kGrantMargin + 1,
+                        .readings = {{granted_time_ + 1, node}}});
+  }
+  advance_slow_source(granted_time_);
+  cluster.run_for(kStep);
+  const bool is_committed = read_commit_point(0).value() > held_time_ + 1;
+  cluster.get_network().heal_links();
+  set_quorum_stalled(kLeaf, false);
+  EXPECT_EQ(wait_for_admission(result),
+            is_committed ? Admission::kTooLate : Admission::kAccepted);
 }
 
 TEST_F(GrantTest, AResendIsStoredAfterTheGrant) {

@@ -189,6 +189,23 @@ TEST_F(FailoverTest, TheRoundIntervalDoesNotSlowACatchUp) {
   EXPECT_GT(read_commit_point(0).value(), cluster.get_time() - 3 * kSecond);
 }
 
+TEST_F(FailoverTest, AResumedMajorityDoesNotEvictForRefusedProbes) {
+  ScriptedCluster& cluster = start_cluster();
+  const std::vector<NodeIndex> majority = {0, 1, 2};
+  isolate_nodes(majority);
+  for (const NodeIndex node : majority)
+    cluster.get_machine(node).is_paused = true;
+  cluster.run_for(20 * kSecond);
+  cluster.stop_nodes({3, 4});
+  cluster.get_network().heal_links();
+  for (const NodeIndex node : majority)
+    cluster.get_machine(node).is_paused = false;
+  cluster.run_for(800 * kMillisecond);
+  cluster.start_nodes({3, 4});
+  ASSERT_TRUE(wait_for_commit(0));
+  EXPECT_EQ(read_status(0).eviction_count(), 0U);
+}
+
 TEST_F(FailoverTest, AResumedMajorityWaitsForItsLinksBeforeItEvicts) {
   ScriptedCluster& cluster = start_cluster();
   const std::vector<NodeIndex> majority = {0, 1, 2};

@@ -74,7 +74,7 @@ TEST_F(SettingsTest, AChangeReachesAnAbsentNodeAndSurvivesAPowerLoss) {
 
 TEST_F(SettingsTest, AClusterWithALongFailureTimeoutStarts) {
   ClusterOptions options;
-  options.settings.set_failure_timeout(10 * kSecond);
+  options.settings.set_failure_timeout(30 * kSecond);
   start_cluster(options);
   expect_steady_progress(0);
 }
