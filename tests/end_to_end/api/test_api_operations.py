@@ -105,6 +105,8 @@ def test_metrics_include_every_series_that_an_alert_uses(line_api):
     expected.remove("twinwarp_certificate_expiry_timestamp_seconds")
     # Only an object that disagrees has it; see test_tracking.py.
     expected.remove("twinwarp_sensor_disagreement_seconds")
+    # Only a plant with thresholds has it; see test_what_if_thresholds.py.
+    expected.remove("twinwarp_forecast_threshold_seconds")
 
     def has_expected_series():
         line_api.post_readings([], source="gateway", watermark=time.time_ns())
