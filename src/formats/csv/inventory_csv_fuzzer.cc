@@ -5,9 +5,10 @@
 #include "plant/definition/sensors.h"
 #include "plant/file/plant_file.h"
 
+namespace twinwarp {
+
 // A table yields an error, or readings that are valid and ordered.
 extern "C" int LLVMFuzzerTestOneInput(const char* data, std::size_t size) {
-  using namespace twinwarp;
   static const auto definition = plant::parse_plant(R"({"format":1,"objects":[
       {"name":"in","type":"source","interval":"1m","next":["store"]},
       {"name":"store","type":"buffer","capacity":3,"next":["out"]},
@@ -25,3 +26,5 @@ extern "C" int LLVMFuzzerTestOneInput(const char* data, std::size_t size) {
   }
   return 0;
 }
+
+}  // namespace twinwarp
