@@ -24,6 +24,17 @@ absl::StatusOr<Trend> Trend::create_trend(Interval interval, Duration step) {
   return Trend(interval, step, point_count);
 }
 
+void Trend::set_last_readings(Time time, std::span<const Reading> readings) {
+  for (const Reading& reading : readings) {
+    if (reading.value.get_type() != Value::Type::kBadQuality) {
+      last_good_time_ = reading.time;
+      continue;
+    }
+    if (reading.is_outdated_by(last_good_time_)) continue;
+    add_reading({.time = time, .value = Value::from_bad_quality()});
+  }
+}
+
 void Trend::add_reading(const Reading& reading) {
   if (reading.value.get_type() == Value::Type::kBadQuality) {
     if (is_unobserved_ || reading.is_outdated_by(last_good_time_)) return;

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <limits>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -15,6 +16,9 @@ class Trend {
   // Refuses a `step` that gives too many points. Requires: step > 0.
   static absl::StatusOr<Trend> create_trend(Interval interval, Duration step);
 
+  // Starts from the sensor's entries of LpState::last_readings at `time`, which
+  // precedes all added readings.
+  void set_last_readings(Time time, std::span<const Reading> readings);
   // Requires: `reading` is in the interval, and follows the earlier ones.
   void add_reading(const Reading& reading);
   // Returns the body of GET /v1/sensors/NAME/trend.

@@ -1,13 +1,25 @@
 #include "api/query/reading_windows.h"
 #include "api/query/trend.h"
 #include "api/routes.h"
+#include "base/record_codec.h"
 #include "http/request_parsing.h"
+#include "plant/definition/sensors.h"
 
 namespace twinwarp {
 namespace {
 
 constexpr Duration kDefaultTrendLength = 8 * kHour;
 constexpr Duration kDefaultTrendStep = kMinute;
+constexpr char kLastReadingsFunction[] = "last_readings";
+
+// Returns the entries of the sensor in the argument.
+std::string select_last_readings(const LpState& state,
+                                 const MapArguments& arguments) {
+  return std::string(
+      get_array_bytes(std::span<const Reading>(std::ranges::equal_range(
+          state.last_readings, decode_record<SensorIndex>(arguments.argument),
+          {}, &Reading::sensor))));
+}
 
 // Aggregates the windows of an export, so the trend does not depend on how the
 // history is stored.
@@ -18,12 +30,31 @@ struct TrendReader : std::enable_shared_from_this<TrendReader> {
         responder(std::move(request_responder)),
         selection(std::move(sensor)),
         trend(std::move(empty_trend)),
+        start_time(interval.from),
         windows(std::make_shared<ReadingWindows>(context, selection, interval,
                                                  responder.get_client())) {}
 
-  void start_reading(Quota::Reservation granted) {
+  // The interval may begin within an outage of the sensor `name`.
+  void start_reading(const std::string& name, Quota::Reservation granted) {
     reservation = std::move(granted);
-    read_next_window();
+    const auto plant = context.get_plant();
+    const auto sensor =
+        plant::find_sensor(*plant, name, plant->find_revision(start_time));
+    if (!sensor) return read_next_window();
+    context.service.query_history(
+        {kLastReadingsFunction,
+         encode_record(*sensor),
+         start_time,
+         start_time,
+         {context.service.get_model().get_sensor_lp(*sensor)},
+         /*is_point_query=*/true,
+         responder.get_client()},
+        responder.on_result<HistoryResult>(
+            [self = shared_from_this()](const HistoryResult& lps) {
+              self->trend.set_last_readings(self->start_time,
+                                            decode_records<Reading>(lps.at(0)));
+              self->read_next_window();
+            }));
   }
 
   void read_next_window() {
@@ -55,6 +86,7 @@ struct TrendReader : std::enable_shared_from_this<TrendReader> {
   const Responder responder;
   const ExportSelection selection;
   Trend trend;
+  const Time start_time;
   const std::shared_ptr<ReadingWindows> windows;
   Quota::Reservation reservation;
 };
@@ -85,7 +117,8 @@ absl::Status get_trend(ApiContext& context, HttpRequest& request,
             responder.on_result<Quota::Reservation>(std::bind_front(
                 &TrendReader::start_reading,
                 std::make_shared<TrendReader>(context, responder, selection,
-                                              std::move(trend), interval))));
+                                              std::move(trend), interval),
+                name)));
         return absl::OkStatus();
       });
 }
@@ -93,6 +126,12 @@ absl::Status get_trend(ApiContext& context, HttpRequest& request,
 }  // namespace
 
 void add_trend_routes(ApiContext& context) {
+  context.service.register_history_function(
+      kLastReadingsFunction,
+      {.create_mapper = std::bind_front(
+           create_state_mapper, StateSelection{.has_last_readings = true},
+           select_last_readings),
+       .needs_model = false});
   context.router.add_route({.method = "GET",
                             .pattern = "/v1/sensors/{name}/trend",
                             .role = Role::kRead,

@@ -93,6 +93,14 @@ def test_trend_aggregates_the_readings(api, start_time, readings, offset, length
     ]
 
 
+def test_trend_that_begins_in_an_outage_lists_it(api, start_time, readings):
+    begin = start_time + 610 * SECOND
+    trend = api.get_json(TREND_PATH, from_=begin, to=begin + MINUTE, step="10s")
+    assert [[*map(parse_time, x.values())] for x in trend["unobserved"]] == [
+        [begin, start_time + 630 * SECOND]
+    ]
+
+
 def test_trend_refuses_invalid_parameters(api, readings):
     for step, text in (("0s", "step must be positive"), ("1ms", "at most 10000")):
         response = api.send_request("GET", TREND_PATH, step=step)
