@@ -212,7 +212,9 @@ export function PlantView(props: {
         ) : kind === "body" ? (
           <>
             <BodyPanel id={name} body={body} />
-            {!selection.time && <BodyCorrectionCard key={name} id={name} />}
+            {!selection.time && body.data?.present && (
+              <BodyCorrectionCard key={name} id={name} />
+            )}
           </>
         ) : areaName && !area ? (
           <ErrorMessage
