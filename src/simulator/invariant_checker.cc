@@ -129,12 +129,18 @@ void InvariantChecker::record_admissions(const Invocation& invocation,
                       invocation.node, format_reading(reading),
                       format_offset(result.commit_point));
     }
+    std::vector<Outcome>& outcomes = readings_[reading.get_identity()].outcomes;
     if (admission == Admission::kExpired && reading.time > kSimulationStart) {
       record_expired_time(invocation.node, reading.time);
-      // The hold has kept the time open until the reading was stored.
-      if (reading.time > held_since) admission = Admission::kDuplicate;
+      // The hold has kept the time open until the reading was stored, unless
+      // it broke its watermark and was refused: history must then lack it.
+      const bool was_refused = reading.sequence == 0 &&
+                               std::ranges::count(outcomes, Admission::kTooLate,
+                                                  &Outcome::admission) > 0;
+      if (reading.time > held_since && !was_refused)
+        admission = Admission::kDuplicate;
     }
-    readings_[reading.get_identity()].outcomes.push_back(
+    outcomes.push_back(
         {reading.value, admission, invocation.node, environment_.get_time()});
   }
 }

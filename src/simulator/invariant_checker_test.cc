@@ -107,6 +107,22 @@ TEST_F(InvariantCheckerTest, DetectsARefusalOfAHoldingSource) {
               throws_violation("holds the commit point"));
 }
 
+TEST_F(InvariantCheckerTest,
+       DetectsALostReadingOfAHoldingSourceAfterItsExpiry) {
+  parameters_.settings.set_retention(kSecond / 2);
+  record_outcome(Admission::kExpired, kSimulationStart);
+  EXPECT_THAT([&] { verify_history({}); }, throws_violation("no such reading"));
+}
+
+TEST_F(InvariantCheckerTest, ARefusedReadingStaysAbsentAfterItsExpiry) {
+  parameters_.settings.set_retention(kSecond / 2);
+  record_outcome(Admission::kTooLate, kSimulationStart);
+  record_outcome(Admission::kExpired, kSimulationStart);
+  EXPECT_NO_THROW(verify_history({}));
+  EXPECT_THAT([&] { verify_history({reading_}); },
+              throws_violation("answered too_late"));
+}
+
 TEST_F(InvariantCheckerTest, DetectsAnAcceptanceBeforeTheCommitPoint) {
   checker_.record_committed_time(0, kReadingTime);
   EXPECT_THAT([&] { record_outcome(Admission::kAccepted); },
