@@ -32,7 +32,15 @@ TEST_F(FaultLimitTest, DrainedNodesWithFullDisksPreventNoRelief) {
   EXPECT_TRUE(write_reading(0, 7));
 }
 
-using LostNodeLimitTest = ClusterFixture;
+class LostNodeLimitTest : public ClusterFixture {
+ protected:
+  absl::StatusCode declare_until_decided(NodeIndex node) {
+    absl::Status status = declare_lost(0, node);
+    for (int count = 0; count < 10 && absl::IsUnavailable(status); ++count)
+      status = declare_lost(0, node);
+    return status.code();
+  }
+};
 
 TEST_F(LostNodeLimitTest, DrainCheckDoesNotCountALostNode) {
   start_cluster().stop_nodes({4});
@@ -50,16 +58,25 @@ TEST_F(LostNodeLimitTest, ThirdDeclarationIsNeitherAdvisedNorAccepted) {
   cluster.run_for(20 * kSecond);
   EXPECT_THAT(read_status(0).holding_commit(),
               testing::HasSubstr("[5, 6, 7]; start them, because at most two"));
-  const auto declare_until_decided = [this](NodeIndex node) {
-    absl::Status status = declare_lost(0, node);
-    for (int count = 0; count < 10 && absl::IsUnavailable(status); ++count)
-      status = declare_lost(0, node);
-    return status.code();
-  };
   EXPECT_EQ(declare_until_decided(5), absl::StatusCode::kOk);
   EXPECT_EQ(declare_until_decided(6), absl::StatusCode::kOk);
   EXPECT_EQ(declare_until_decided(7), absl::StatusCode::kFailedPrecondition);
   cluster.start_nodes({7});
+  EXPECT_TRUE(wait_for_commit(0));
+}
+
+TEST_F(LostNodeLimitTest, AllNodesOfOneZoneMayBeDeclaredLost) {
+  ClusterOptions options{.node_count = 9};
+  options.zones = {"a", "a", "a", "b", "b", "b", "c", "c", "c"};
+  ScriptedCluster& cluster = start_cluster(options);
+  // Nodes 2 and 5 block the recovery, so zone c stays in the last epoch.
+  cluster.stop_nodes({2, 5, 6, 7, 8});
+  ASSERT_FALSE(wait_for_commit(0));
+  for (const NodeIndex node : {6, 7, 8})
+    EXPECT_EQ(declare_until_decided(node), absl::StatusCode::kOk)
+        << "node=" << node;
+  EXPECT_EQ(declare_until_decided(5), absl::StatusCode::kFailedPrecondition);
+  cluster.start_nodes({2, 5});
   EXPECT_TRUE(wait_for_commit(0));
 }
 
