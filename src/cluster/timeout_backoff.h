@@ -17,6 +17,7 @@ class TimeoutBackoff {
   Duration get_timeout(Duration minimum) const {
     const Duration busy_timeout = std::max(
         {backlog_ / 2, minimum * (1 + failed_epoch_count_),
+         kRecoveryFactor * get_recovery_duration(),
          kTaskFactor * std::max(get_task_duration(), cluster_task_duration_)});
     return std::max({minimum, std::min(busy_timeout, kMaxFactor * minimum),
                      is_engine_starting() ? engine_start_timeout_ : 0});
@@ -38,6 +39,13 @@ class TimeoutBackoff {
     commit_count_ = 0;
     commit_time_ = commit_time;
     backlog_ = backlog;
+    epoch_start_time_ = now_;
+  }
+  void record_activation() {
+    previous_recovery_duration_ =
+        now_ < recovery_expiry_time_ ? recovery_duration_ : 0;
+    recovery_duration_ = now_ - epoch_start_time_;
+    recovery_expiry_time_ = now_ + kRecoveryWindow;
   }
   void record_wave(Time commit_time, Duration backlog,
                    Duration cluster_task_duration) {
@@ -53,6 +61,7 @@ class TimeoutBackoff {
 
   // The CPU time between two ticks is about that of the longest task.
   void record_tick(Time now, Duration cpu_time) {
+    now_ = now;
     const Duration duration = cpu_time - std::exchange(cpu_time_, cpu_time);
     if (now >= window_end_time_) {
       window_end_time_ = now + kTaskWindow;
@@ -71,14 +80,33 @@ class TimeoutBackoff {
   // The silence timeout is half of the result, and so three such tasks.
   static constexpr int kTaskFactor = 6;
   static constexpr Duration kTaskWindow = 10 * kSecond;
+  // The silence timeout is then two recoveries. To wait for a silent node costs
+  // less than an epoch until about then; see
+  // journal/tail-tolerance-machines.md.
+  static constexpr int kRecoveryFactor = 4;
+  static constexpr Duration kRecoveryWindow = 30 * kSecond;
   // About twice the longest such task; see journal/failover.md.
   static constexpr Duration kEngineStartTimeoutPerObject = 10 * kMicrosecond;
   static constexpr int kStartingCommitCount = 2;
 
+  // The shorter of the last two, if both are recent. One alone may have been
+  // slow because of its fault.
+  Duration get_recovery_duration() const {
+    return now_ < recovery_expiry_time_
+               ? std::min(recovery_duration_, previous_recovery_duration_)
+               : 0;
+  }
   bool is_engine_starting() const {
     return commit_count_ < kStartingCommitCount;
   }
 
+  // Of the last tick.
+  Time now_ = 0;
+  Time epoch_start_time_ = 0;
+  // From the start of an epoch to its activation.
+  Duration recovery_duration_ = 0;
+  Duration previous_recovery_duration_ = 0;
+  Time recovery_expiry_time_ = kMinTime;
   Duration engine_start_timeout_ = 0;
   // Since the start of the epoch.
   int commit_count_ = 0;

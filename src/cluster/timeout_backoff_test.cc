@@ -35,6 +35,20 @@ TEST(TimeoutBackoffTest, TimeoutFollowsTheBacklogButNotAStall) {
   EXPECT_EQ(backoff.get_timeout(kSetting), kSetting);
 }
 
+TEST(TimeoutBackoffTest, RepeatedSlowRecoveriesLengthenTheTimeoutForAWhile) {
+  TimeoutBackoff backoff;
+  Time now = 0;
+  for (const Duration expected : {kSetting, 800 * kMillisecond}) {
+    backoff.start_epoch(now, 0);
+    backoff.record_tick(now += 200 * kMillisecond, 0);
+    backoff.record_activation();
+    backoff.record_wave(now, 0, 0);
+    EXPECT_EQ(backoff.get_timeout(kSetting), expected);
+  }
+  backoff.record_tick(now + kMinute, 0);
+  EXPECT_EQ(backoff.get_timeout(kSetting), kSetting);
+}
+
 TEST(TimeoutBackoffTest, EachEpochWithoutACommitLengthensTheTimeout) {
   TimeoutBackoff backoff;
   for (const int factor : {1, 2, 3, 4, 4}) {

@@ -60,6 +60,7 @@ void EpochSession::handle_directive(const pb::Directive& directive) {
                                directive.task_duration());
   if (actions.activates_epoch) {
     state_.tree.record_activation();
+    context_.backoff.record_activation();
     view.configuration = get_configuration();
     view.parents = state_.tree.get_position().parents;
     context_.versions.record_settings(view.configuration.settings());
