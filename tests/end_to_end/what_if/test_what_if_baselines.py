@@ -8,7 +8,9 @@ from support.what_if_support import run_scenario, submit_scenario, wait_for_scen
 
 pytestmark = pytest.mark.idle_cores
 
-REPLICATION_COUNT = 6
+# One for each node. Of two baselines on one node, the second may be slower to wait
+# for than a full run elsewhere.
+REPLICATION_COUNT = 5
 
 
 @pytest.fixture(scope="module")
