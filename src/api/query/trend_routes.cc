@@ -15,10 +15,12 @@ constexpr char kLastReadingsFunction[] = "last_readings";
 // Returns the entries of the sensor in the argument.
 std::string select_last_readings(const LpState& state,
                                  const MapArguments& arguments) {
-  return std::string(
-      get_array_bytes(std::span<const Reading>(std::ranges::equal_range(
-          state.last_readings, decode_record<SensorIndex>(arguments.argument),
-          {}, &Reading::sensor))));
+  const auto sensor = decode_record<SensorIndex>(arguments.argument);
+  std::string bytes;
+  for (const Reading& reading : state.last_readings) {
+    if (reading.sensor == sensor) append_record(bytes, reading);
+  }
+  return bytes;
 }
 
 // Aggregates the windows of an export, so the trend does not depend on how the
