@@ -10,6 +10,7 @@ describes the code of its time. The [docs](../docs) describe the present.
 - [Commit by grants, without waiting for every node](commit-grants.md)
 - [Two trees whose relays never wait](two-trees.md)
 - [Firm grants](firm-grants.md)
+- [The new protocol on many machines](tail-tolerance-machines.md)
 - [Commit in one wave, on history that is written ahead](write-ahead-commit.md)
 - [Where the commit lag went at af517d9](commit-trace.md)
 - [The tail of the large plant's lag](large-plant-lag.md)
@@ -36,6 +37,7 @@ describes the code of its time. The [docs](../docs) describe the present.
 - [Zones](zones.md)
 - [Static placement or load-driven migration](load-migration.md)
 - [The version switch](version-switch.md)
+- [Upgrading without stopping nodes by hand](upgrade.md)
 - [Changing settings on a running cluster](changeable-settings.md)
 - [Backup and restore](backup.md)
 - [Renewing certificates, and what an ingest token may read](credential-renewal.md)
@@ -72,6 +74,7 @@ describes the code of its time. The [docs](../docs) describe the present.
 - [Queries, export and body traces](read-path.md)
 - [Long history: trends, windows and smaller segments](long-history.md)
 - [Whole-plant queries over a tree](query-tree.md)
+- [The event feed](event-feed.md)
 - [Flow control for queries](query-flow-control.md)
 
 ## What-ifs

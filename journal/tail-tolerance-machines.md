@@ -32,3 +32,29 @@ and up to 48%, on top of the injected stalls. Each row is one run, in this order
 
 **Question.** The large plant at 1,000,000 readings/s needs more than 32 cores. Do five log copies and the two trees meet its target of 500 ms, and what does an epoch cost at that size?
 On the same set: what do five copies cost five real machines at 300,000 readings/s, where a busy host gave ratios from 1.02 to 1.57?
+
+A second set, with the large plant and no injected faults. Its median steal time was 5 to 7%, and its highest 54%. Each row is one run, in this order, without `verify`.
+
+| Build | Length | Lag p50/p95/p99, ms | Epochs | Feed's retries | Feed's own delay p99, ms |
+|---|---|---|---|---|---|
+| 4e0a6b6e | 70 s | 2,571/5,892/7,587 | 54 | 188,000 | 2,490 |
+| 747e667b | 60 s | 833/2,097/2,691 | 4 | 105,000 | 1,405 |
+| 7ffd00f | 60 s | 413/691/840 | 0 | | 345 |
+
+**Epochs caused epochs.** A recovery took 160 to 330 ms, longer than the silence timeout. The median primary needed only 21 to 28 ms of that; its report then took 50 to 240 ms
+more to reach the coordinator. To wait for a silent node is cheaper than an epoch until the wait has cost about as much. So the silence timeout is now at least twice the shorter of the last two
+recoveries, for 30 s. That is the only change to the protocol between the first two rows.
+
+**Still worse than 7ffd00f, and not explained.** The feed is slower itself, which holds the commit point. Its hedged requests are the first suspect.
+The cost of five copies on five machines was not measured.
+
+The first 80 machines of that set then ran the main job, with the feed as four processes, whose own delay stayed under 20 ms at p99. Every run passed `verify`.
+
+| Build | Injected | Lag p50/p95/p99, ms | Epochs | Planners' wait p50/p95, s | Median steal |
+|---|---|---|---|---|---|
+| 747e667b | Stalls and churn | 207/451/611 | 98 | 32.8/65.3 | 8% |
+| 7ffd00f | Stalls and churn | 244/1,226/2,082 | 31 | 5.2/12.7 | 5% |
+| 747e667b | Nothing | 179/244/367 | 19 | 2.4/6.5 | 6% |
+| 7ffd00f | Nothing | 179/296/448 | 3 | 2.6/4.5 | 5% |
+
+The planners' wait in the first row is not explained. On the first set, earlier builds had medians of 5 to 8 s with up to 178 epochs.
