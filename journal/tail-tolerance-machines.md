@@ -58,3 +58,8 @@ The first 80 machines of that set then ran the main job, with the feed as four p
 | 7ffd00f | Nothing | 179/296/448 | 3 | 2.6/4.5 | 5% |
 
 The planners' wait in the first row is not explained. On the first set, earlier builds had medians of 5 to 8 s with up to 178 epochs.
+
+## 160 machines again
+
+**Question.** Was the large plant's lag caused by the feed, or by the cluster? Seven feed processes had to do the work for which an earlier run used 7.5 cores.
+One host cannot run that plant at its rate. So 160 nodes get 21 feed processes on three clients, and the old and the new feed take turns against one cluster.
