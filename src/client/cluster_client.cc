@@ -33,6 +33,8 @@ constexpr Duration kOverloadDuration = 5 * kSecond;
 constexpr Duration kOverloadHedgeDelay = 3 * kSecond;
 constexpr Duration kMaxRetryAfter = 5 * kSecond;
 constexpr std::size_t kMaxAttemptCount = 3;
+// A chain of standbys may be a cycle.
+constexpr std::size_t kMaxStandbyCount = 8;
 constexpr std::size_t kMaxIdleConnectionCount = 16;
 
 // A batch shrinks to about a quarter. See journal/heavy-ingest.md.
@@ -81,18 +83,29 @@ class ClusterClient::HedgedRequest final : public PendingRequest {
 
   ~HedgedRequest() override { release_attempts(); }
 
-  // Lets the attempts that have lost run to their end. They then keep their
-  // connections, and show that their nodes respond again.
-  void keep_attempts() { keeps_attempts_ = true; }
+  // Each attempt then goes to the standby of the last one's node. Attempts that
+  // have lost run to their end, which keeps their connections and shows that
+  // their nodes respond again.
+  void start_at_primary(Endpoint primary) {
+    is_for_primary_ = true;
+    start_attempt(choose_standby(primary), client_.get_standby_delay());
+  }
 
-  // If it is usable, `standby` gets the next attempt, and sooner than others.
-  void start_attempt(Endpoint endpoint, std::optional<Endpoint> standby = {}) {
+  void start_at_endpoint(Endpoint endpoint) {
+    start_attempt(client_.choose_endpoint(endpoint), hedge_delay_);
+  }
+
+ private:
+  // The next attempt follows after `delay` without a response.
+  void start_attempt(Endpoint endpoint, Duration delay) {
     // The oldest attempt is kept: on a slow cluster it finishes first.
     if (attempts_.size() == kMaxAttemptCount) {
-      attempts_.erase(std::next(attempts_.begin()));
+      const auto abandoned = std::next(attempts_.begin());
+      client_.eject_endpoint(abandoned->endpoint, kTimeoutEjectionDuration);
+      attempts_.erase(abandoned);
     }
     const bool is_copy =
-        keeps_attempts_ && !std::ranges::all_of(attempts_, &Attempt::is_copy);
+        is_for_primary_ && !std::ranges::all_of(attempts_, &Attempt::is_copy);
     ClientRequest request = request_;
     if (is_copy) mark_as_copy(request);
     const auto attempt = attempts_.insert(
@@ -105,14 +118,25 @@ class ClusterClient::HedgedRequest final : public PendingRequest {
             return client.finish_released_attempt(attempt, response);
           attempt->owner->handle_response(attempt, std::move(response));
         });
-    standby_ = standby;
-    schedule_attempt((standby ? client_.get_standby_delay() : hedge_delay_) +
-                     transfer_delay_);
+    last_endpoint_ = endpoint;
+    schedule_attempt(delay + transfer_delay_);
   }
 
- private:
+  // Returns the first usable node without an attempt among `endpoint` and its
+  // chain of standbys. Unlike random nodes, those have connections already.
+  Endpoint choose_standby(Endpoint endpoint) const {
+    for (std::size_t count = 0; count < kMaxStandbyCount; ++count) {
+      if (client_.is_usable(endpoint) &&
+          std::ranges::count(attempts_, endpoint, &Attempt::endpoint) == 0) {
+        return endpoint;
+      }
+      endpoint = client_.endpoints_[endpoint].standby.value_or(endpoint);
+    }
+    return client_.choose_endpoint();
+  }
+
   void release_attempts() {
-    if (!keeps_attempts_ || attempts_.empty()) return attempts_.clear();
+    if (!is_for_primary_ || attempts_.empty()) return attempts_.clear();
     for (Attempt& attempt : attempts_) attempt.owner = nullptr;
     client_.released_attempts_.splice(client_.released_attempts_.end(),
                                       attempts_);
@@ -137,19 +161,16 @@ class ClusterClient::HedgedRequest final : public PendingRequest {
                           boost::system::error_code /*error*/) {
       if (token.expired()) return;
       ++client_.retry_count_;
-      if (!attempts_.empty()) {
-        client_.eject_endpoint(attempts_.back().endpoint,
-                               kTimeoutEjectionDuration);
-        hedge_delay_ +=
-            std::min(hedge_delay_, kMaxHedgeDelay - hedge_delay_) / 8;
-      }
+      if (attempts_.size() > 1)
+        hedge_delay_ =
+            std::max(hedge_delay_, std::min(2 * hedge_delay_, kMaxHedgeDelay));
       const Endpoint next =
-          endpoint ? *endpoint : client_.choose_endpoint(standby_);
+          endpoint ? *endpoint : choose_standby(last_endpoint_);
       // Each further connection costs the only known node a handshake.
       if (!attempts_.empty() && attempts_.back().endpoint == next) {
         hedge_delay_ = std::max(hedge_delay_, kMaxHedgeDelay);
       }
-      start_attempt(next);
+      start_attempt(next, hedge_delay_);
     });
   }
 
@@ -187,6 +208,11 @@ class ClusterClient::HedgedRequest final : public PendingRequest {
     const Duration latency = (SteadyClock::now() - attempt.start_time).count();
     client_.smoothed_latency_ += (latency - client_.smoothed_latency_) / 64;
     client_.endpoints_[attempt.endpoint].ejected_until = {};
+    // While the whole cluster waits, a delay says nothing about one node.
+    for (const Attempt& other : attempts_) {
+      if (other.start_time < attempt.start_time)
+        client_.eject_endpoint(other.endpoint, kTimeoutEjectionDuration);
+    }
     client_.record_epoch(attempt.endpoint, response.ok() ? response->epoch : 0);
     release_attempts();
     timer_token_.reset();
@@ -199,8 +225,8 @@ class ClusterClient::HedgedRequest final : public PendingRequest {
   ClientRequest request_;
   Callback<ClientResponse> done_;
   std::list<Attempt> attempts_;
-  bool keeps_attempts_ = false;
-  std::optional<Endpoint> standby_;
+  bool is_for_primary_ = false;
+  Endpoint last_endpoint_ = 0;
   std::set<Endpoint> rejecting_endpoints_;
   boost::asio::steady_timer timer_;
   std::shared_ptr<bool> timer_token_;
@@ -258,18 +284,15 @@ std::unique_ptr<PendingRequest> ClusterClient::send_until_decided(
     Endpoint endpoint, ClientRequest request, Callback<ClientResponse> done) {
   auto pending = std::make_unique<HedgedRequest>(*this, std::move(request),
                                                  std::move(done));
-  pending->start_attempt(choose_endpoint(endpoint));
+  pending->start_at_endpoint(endpoint);
   return pending;
 }
 
 std::unique_ptr<PendingRequest> ClusterClient::send_to_primary(
     Endpoint primary, ClientRequest request, Callback<ClientResponse> done) {
-  const std::optional<Endpoint> standby = endpoints_[primary].standby;
   auto pending = std::make_unique<HedgedRequest>(*this, std::move(request),
                                                  std::move(done));
-  pending->keep_attempts();
-  pending->start_attempt(
-      is_usable(primary) ? primary : choose_endpoint(standby), standby);
+  pending->start_at_primary(primary);
   return pending;
 }
 

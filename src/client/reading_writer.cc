@@ -70,8 +70,15 @@ void ReadingWriter::send_watermark_ahead() {
   }
   last_send_time_ = now;
   std::vector<OutgoingReading> readings;
+  // The verdict on a late reading waits for a commit, and for the archive. A
+  // withdrawn watermark makes no reading late.
+  const auto is_timely = [this](const OutgoingReading& entry) {
+    return entry.reading.time > decided_watermark_ ||
+           sent_watermark_ < decided_watermark_;
+  };
   for (const Request& request : requests_)
-    std::ranges::copy(request.readings, std::back_inserter(readings));
+    std::ranges::copy_if(request.readings, std::back_inserter(readings),
+                         is_timely);
   std::ranges::copy(buffer_, std::back_inserter(readings));
   ClientRequest message = create_message(readings, watermark_);
   mark_as_copy(message);

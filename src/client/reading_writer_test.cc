@@ -223,6 +223,34 @@ TEST_F(ReadingWriterTest, TheStandbyReplacesAnUnresponsivePrimary) {
   writer.reset();
 }
 
+TEST_F(ReadingWriterTest, AStallOfAllNodesUsesOnlyTheChainOfStandbys) {
+  for (int index = 2; index < 8; ++index) {
+    nodes.emplace_back(io_context, [this, index](const auto& request) {
+      return handle_request(index, request);
+    });
+  }
+  placement.update({{"lp_primaries", {5, 1, 3}}, {"lp_standbys", {3, 5, 7}}});
+  ClusterClient chain_client(io_context, {.urls = {nodes.front().get_url()}});
+  chain_client.start_routing({{"s0", 0}, {"s1", 1}});
+  while (chain_client.find_primary("s1") == 0) io_context.run_one();
+  std::vector<int> asked_nodes;
+  choose_status = [&](int node) {
+    asked_nodes.push_back(node);
+    return 0;
+  };
+  const auto send_request = [&] {
+    return chain_client.send_to_primary(
+        1, {.method = "POST", .target = "/v1/readings"}, [](const auto&) {});
+  };
+
+  auto request = send_request();
+  while (asked_nodes.size() < 3) io_context.run_one();
+  request = send_request();
+  while (asked_nodes.size() < 5) io_context.run_one();
+
+  EXPECT_EQ(asked_nodes, (std::vector{1, 5, 3, 1, 5}));
+}
+
 TEST_F(ReadingWriterTest, AnOverdueRoundDoesNotDelayTheNextWatermark) {
   const auto flush_reading = [this](Time time) {
     undelivered_times.insert(time);

@@ -9,6 +9,7 @@
 #include "cluster/control.pb.h"
 #include "cluster/settings.h"
 #include "cluster/voter_set.h"
+#include "placement/placement.h"
 #include "rpc/retry.h"
 
 namespace twinwarp {
@@ -19,6 +20,7 @@ constexpr std::size_t kBlockReadingCount = 4096;
 // the response. A backlog waits for the merges instead of repeating a request.
 constexpr Duration kMinWriteTimeout = 500 * kMillisecond;
 constexpr Duration kWriteTimeoutPerReading = 500 * kMicrosecond;
+constexpr Duration kDelegateTimeout = 150 * kMillisecond;
 constexpr Duration kReadTimeout = 2500 * kMillisecond;
 constexpr Duration kRepairInterval = 20 * kSecond;
 constexpr Duration kRepairRetryDelay = 50 * kMillisecond;
@@ -28,7 +30,23 @@ std::vector<NodeIndex> list_voters(const pb::Genesis& genesis) {
   return {voters.begin(), voters.end()};
 }
 
+StatusCallback reply_with_status(Callback<pb::Empty> reply) {
+  return [reply = std::move(reply)](const absl::Status& status) {
+    reply(status.ok() ? absl::StatusOr<pb::Empty>(pb::Empty()) : status);
+  };
+}
+
 }  // namespace
+
+struct LateArchive::Attempt {
+  void finish_attempt(const absl::Status& status) {
+    if (done) std::exchange(done, nullptr)(status);
+  }
+
+  StatusCallback done;
+  std::size_t success_count = 0;
+  std::size_t failure_count = 0;
+};
 
 struct LateArchive::WindowRead {
   void add_reply(NodeIndex voter, pb::LatePageReply reply) {
@@ -58,7 +76,10 @@ LateArchive::LateArchive(TwinService& twin, const Clock& clock,
     : twin_(twin),
       voters_(list_voters(twin.get_genesis())),
       tasks_(clock),
-      store_(storage, tasks_, std::move(run_in_background)) {
+      store_(storage, tasks_, std::move(run_in_background)),
+      batcher_(tasks_, [this](const pb::LateBlock& block, StatusCallback done) {
+        write_block(block, kMinWriteTimeout, std::move(done));
+      }) {
   if (std::ranges::count(voters_, twin.get_node_index()) == 0) return;
   register_calls();
   twin.set_missing_record_count(1, ReplicatedTable::kLateArchive);
@@ -71,6 +92,11 @@ void LateArchive::register_calls() {
         if (absl::Status status = store_.check_admission(block); !status.ok())
           return reply(std::move(status));
         store_.append_block(std::move(block), [reply] { reply(pb::Empty()); });
+      });
+  twin_.get_messenger().register_service<pb::DelegatedLateBlock, pb::Empty>(
+      [this](Peer, pb::DelegatedLateBlock& request, Callback<pb::Empty> reply) {
+        batcher_.add_readings(decode_late_block(request.block()).value(),
+                              reply_with_status(std::move(reply)));
       });
   twin_.get_messenger().register_service<pb::LateRead, pb::LatePageReply>(
       [this](Peer, pb::LateRead& read,
@@ -100,9 +126,13 @@ void LateArchive::write_next_block(const std::shared_ptr<Write>& write) {
                         std::ssize(readings) * kWriteTimeoutPerReading;
   run_with_retries<pb::Empty>(
       tasks_, RetrySchedule({.max_delay = kMinWriteTimeout}, deadline),
-      [this, block = std::make_shared<pb::LateBlock>(encode_late_block(
-                 readings))](Duration timeout, int, Callback<pb::Empty> done) {
-        write_block(*block, timeout, std::move(done));
+      [this, is_small = readings.size() <= kSmallLateBlockSize,
+       block = std::make_shared<pb::LateBlock>(encode_late_block(readings))](
+          Duration timeout, int failure_count, Callback<pb::Empty> reply) {
+        StatusCallback done = reply_with_status(std::move(reply));
+        is_small&& failure_count == 0
+            ? delegate_block(*block, timeout, std::move(done))
+            : write_block(*block, timeout, std::move(done));
       },
       [this, write, readings](const absl::StatusOr<pb::Empty>& result) {
         if (!result.ok())
@@ -112,19 +142,37 @@ void LateArchive::write_next_block(const std::shared_ptr<Write>& write) {
       });
 }
 
-void LateArchive::write_block(const pb::LateBlock& block, Duration timeout,
-                              Callback<pb::Empty> done) {
-  struct Attempt {
-    void finish_attempt(const absl::Status& status) {
-      if (!done) return;
-      std::exchange(done, nullptr)(
-          status.ok() ? absl::StatusOr<pb::Empty>(pb::Empty()) : status);
-    }
+void LateArchive::delegate_block(const pb::LateBlock& block, Duration timeout,
+                                 StatusCallback done) {
+  const auto attempt = std::make_shared<Attempt>(Attempt{std::move(done)});
+  const auto finish = std::bind_front(&Attempt::finish_attempt, attempt);
+  pb::DelegatedLateBlock request;
+  *request.mutable_block() = block;
+  twin_.get_messenger().call_peer<pb::Empty>(
+      choose_delegate(), Lane::kBulk, request, timeout,
+      [finish](const absl::StatusOr<pb::Empty>& reply) {
+        finish(reply.status());
+      });
+  tasks_.schedule_timer(kDelegateTimeout, [=, this] {
+    if (attempt->done) write_block(block, timeout - kDelegateTimeout, finish);
+  });
+}
 
-    Callback<pb::Empty> done;
-    std::size_t success_count = 0;
-    std::size_t failure_count = 0;
-  };
+// All nodes choose the same voter, and spare the coordinator.
+NodeIndex LateArchive::choose_delegate() const {
+  const pb::Configuration& configuration = twin_.get_configuration();
+  const auto delegate =
+      std::find_if(voters_.rbegin(), voters_.rend(), [&](NodeIndex voter) {
+        const pb::Member* member = find_member(configuration, voter);
+        return member != nullptr && member->state() == pb::Member::ACTIVE &&
+               !member->is_silent() && !member->is_tiebreaker() &&
+               voter != configuration.coordinator();
+      });
+  return delegate == voters_.rend() ? voters_.front() : *delegate;
+}
+
+void LateArchive::write_block(const pb::LateBlock& block, Duration timeout,
+                              StatusCallback done) {
   const auto attempt = std::make_shared<Attempt>(Attempt{std::move(done)});
   const auto finish = std::bind_front(&Attempt::finish_attempt, attempt);
   const std::uint64_t epoch = twin_.get_configuration().epoch();

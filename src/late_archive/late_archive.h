@@ -7,6 +7,7 @@
 
 #include "base/clock.h"
 #include "base/task_queue.h"
+#include "late_archive/late_batcher.h"
 #include "late_archive/late_store.h"
 #include "twin/twin_service.h"
 
@@ -38,12 +39,17 @@ class LateArchive {
     ArchiveCallback done;
     std::size_t archived_count = 0;
   };
+  struct Attempt;
   struct WindowRead;
 
   void register_calls();
   void write_next_block(const std::shared_ptr<Write>& write);
+  // Has one voter write `block`, and writes it itself if that takes long.
+  void delegate_block(const pb::LateBlock& block, Duration timeout,
+                      StatusCallback done);
+  NodeIndex choose_delegate() const;
   void write_block(const pb::LateBlock& block, Duration timeout,
-                   Callback<pb::Empty> done);
+                   StatusCallback done);
   void finish_read(const std::shared_ptr<WindowRead>& read);
   void finish_read_without_lost_voters(const std::shared_ptr<WindowRead>& read);
   // Copies what this voter lacks from `position` on, and repeats that forever.
@@ -54,6 +60,7 @@ class LateArchive {
   const std::vector<NodeIndex> voters_;
   TaskQueue tasks_;
   LateStore store_;
+  LateBatcher batcher_;
   // See LatePageReply.
   bool is_repaired_ = false;
 };

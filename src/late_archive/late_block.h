@@ -46,6 +46,9 @@ struct LateRange {
 // The range of a block that is not a page. It has all valid positions.
 inline constexpr LateRange kUnmergedRange = {0, 127};
 inline constexpr std::size_t kMaxLatePageReadingCount = 32'768;
+// In readings. A smaller block counts as this many, which bounds the number of
+// blocks that one merge reads.
+inline constexpr std::size_t kSmallLateBlockSize = 128;
 inline constexpr char kLateBlockPrefix = 'a';
 
 struct LateBlockId {

@@ -21,9 +21,8 @@ constexpr std::uint64_t kAdmissionFactor = 64;
 // Limits the pages to about 6 MB/s of the log that the register shares.
 constexpr Duration kDelayPerWrittenReading = 2 * kMicrosecond;
 
-// The minimum bounds the number of blocks that one merge reads.
 std::uint64_t get_merge_cost(const LateBlockId& id) {
-  return std::max<std::uint64_t>(id.reading_count, 128);
+  return std::max<std::uint64_t>(id.reading_count, kSmallLateBlockSize);
 }
 
 }  // namespace

@@ -57,6 +57,27 @@ TEST_F(LateArchiveTest, TwoCopiesAreNotReportedAsArchived) {
   EXPECT_EQ(archive_on_voters({3, 4}), 0);
 }
 
+TEST_F(LateArchiveTest, SmallWritesOfAllNodesShareBlocks) {
+  ScriptedCluster& cluster = get_cluster();
+  std::size_t archived_count = 0;
+  for (Time offset = 1; offset <= 60; ++offset) {
+    cluster.get_machine(offset % 6).late_archive->archive_readings(
+        {{kStartTime + offset}},
+        [&](std::size_t count, const auto&) { archived_count += count; });
+  }
+
+  ASSERT_TRUE(cluster.run_until(kSecond, [&] { return archived_count == 60; }));
+
+  EXPECT_LE(cluster.get_disk(0).list_keys(kLateBlockPrefix).size(), 2);
+  EXPECT_EQ(read_archive(5).value().size(), 60);
+}
+
+TEST_F(LateArchiveTest, WriteSucceedsWhileTheDelegateIsPaused) {
+  get_cluster().get_machine(4).is_paused = true;
+
+  EXPECT_EQ(get_cluster().wait_for_result(start_write(5)).value(), 1);
+}
+
 TEST_F(LateArchiveTest, ReadingSurvivesTwoOfItsThreeVoters) {
   ASSERT_EQ(archive_on_voters({2, 3, 4}), 1);
   get_cluster().stop_nodes({2, 3});
