@@ -91,6 +91,8 @@ class Disturbances:
         for fault in filter(self._is_relevant, faults):
             if not self._sleep_until(fault.start_time - SELECTION_LEAD_TIME):
                 return
+            if fault.targets_coordinator and self._runs_only_a_follower():
+                continue
             status: Any = wait_until(self._request_status)
             node = fault.select_node(status["coordinator"])
             self.faults.append((fault, node))
@@ -103,6 +105,14 @@ class Disturbances:
         """A client without processes follows every fault, to report it."""
         is_candidate = any(node in self._processes for node in fault.candidates)
         return is_candidate or fault.targets_coordinator or not self._processes
+
+    def _runs_only_a_follower(self) -> bool:
+        """Spares the coordinator a request for its status from every machine."""
+        if len(self._processes) != 1:
+            return False
+        [node] = self._processes
+        metrics = self._client.get_metrics(node) or {}
+        return metrics.get("twinwarp_coordinator") != node
 
     def _request_status(self) -> Any:
         reply = self._client.send_request("GET", "/v1/status", timeout=0.5)
