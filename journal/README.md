@@ -40,6 +40,7 @@ describes the code of its time. The [docs](../docs) describe the present.
 - [Upgrading without stopping nodes by hand](upgrade.md)
 - [Changing settings on a running cluster](changeable-settings.md)
 - [Backup and restore](backup.md)
+- [A backup from the disks of stopped nodes](offline-backup.md)
 - [Renewing certificates, and what an ingest token may read](credential-renewal.md)
 - [Drains and joins](planned-moves.md)
 - [The cheap epoch](cheap-epoch.md)

@@ -6,6 +6,7 @@
 #include "cli/client_options.h"
 #include "cli/command.h"
 #include "node/backup.h"
+#include "node/offline_backup.h"
 #include "node/restore.h"
 
 namespace twinwarp {
@@ -14,6 +15,7 @@ namespace {
 void add_backup_command(CLI::App& app) {
   struct Options {
     ClientOptions client;
+    std::vector<std::filesystem::path> data_directories;
     std::string directory;
     std::string timeout = "1m";
     bool prints_json = false;
@@ -22,6 +24,9 @@ void add_backup_command(CLI::App& app) {
   CLI::App& command = *app.add_subcommand(
       "backup", "Copy the committed history that a backup still lacks");
   add_client_options(command, options->client);
+  command.get_option("--url")->required(false);
+  command.add_option("--data-dir", options->data_directories,
+                     "Read the disks of stopped nodes instead of --url");
   command.add_option("--output", options->directory, "Backup directory")
       ->required();
   command
@@ -30,12 +35,24 @@ void add_backup_command(CLI::App& app) {
       ->capture_default_str();
   command.add_flag("--json", options->prints_json, "Print one JSON object");
   command.callback([options] {
-    const BackupArchive archive = get_or_throw(
-        back_up_history(options->client, options->directory,
-                        get_or_throw(parse_duration(options->timeout))));
+    BackupArchive archive;
+    nlohmann::json result;
+    if (!options->data_directories.empty()) {
+      const OfflineBackup backup = get_or_throw(
+          back_up_stopped_nodes(options->data_directories, options->directory));
+      archive = backup.archive;
+      result = backup.describe_result();
+    } else if (options->client.url.empty()) {
+      throw CLI::RequiredError("--url or --data-dir");
+    } else {
+      archive = get_or_throw(
+          back_up_history(options->client, options->directory,
+                          get_or_throw(parse_duration(options->timeout))));
+      result = archive.describe_intervals();
+    }
     print_gap_warnings(archive);
     if (options->prints_json) {
-      fmt::print("{}\n", archive.describe_intervals().dump());
+      fmt::print("{}\n", result.dump());
     } else {
       fmt::print("{} has the history from {} to {}\n", options->directory,
                  format_time(archive.interval.first_time),

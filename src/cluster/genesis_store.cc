@@ -70,6 +70,12 @@ absl::StatusOr<std::optional<pb::Genesis>> read_genesis(Storage& storage,
   return *std::move(genesis);
 }
 
+std::optional<NodeIndex> read_node_index(Storage& storage) {
+  NodeIndex node = 0;
+  if (absl::SimpleAtoi(storage.read(kNodeKey).value_or(""), &node)) return node;
+  return std::nullopt;
+}
+
 void write_disk_id(std::uint64_t disk_id, WriteBatch& batch) {
   batch.put(kDiskKey, std::to_string(disk_id));
 }

@@ -21,6 +21,9 @@ void write_genesis(const pb::Genesis& genesis, NodeIndex node,
 absl::StatusOr<std::optional<pb::Genesis>> read_genesis(Storage& storage,
                                                         NodeIndex node);
 
+// Returns the node for which write_genesis was called.
+std::optional<NodeIndex> read_node_index(Storage& storage);
+
 // A disk that copied the genesis from a peer has a random id; any other has 0.
 void write_disk_id(std::uint64_t disk_id, WriteBatch& batch);
 std::uint64_t read_disk_id(Storage& storage);

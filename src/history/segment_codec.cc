@@ -424,6 +424,19 @@ absl::StatusOr<ReadingSet> find_encoded_readings(std::string_view encoded,
   return found;
 }
 
+absl::StatusOr<Segment> extract_segment(std::string encoded, Time begin_time,
+                                        Time end_time) {
+  SegmentCopier copier({.to = end_time, .compacted_time = begin_time});
+  Segment& tail = copier.get_copy();
+  EncodedSegmentScan scan(std::move(encoded));
+  TWINWARP_ASSIGN_OR_RETURN(tail.version, scan.open_segment());
+  for (bool has_parts = true; has_parts;) {
+    TWINWARP_ASSIGN_OR_RETURN(has_parts, scan.scan_part(copier));
+  }
+  advance_checkpoint(tail, begin_time);
+  return std::move(tail);
+}
+
 std::string encode_segment_link(std::uint64_t target_index) {
   return std::string(kLinkMagic) + encode_record(target_index);
 }

@@ -106,6 +106,11 @@ class EncodedSegmentScan {
   const std::unique_ptr<State> state_;
 };
 
+// Returns the part of a segment or span from its checkpoint at `begin_time`
+// through `end_time`.
+absl::StatusOr<Segment> extract_segment(std::string encoded, Time begin_time,
+                                        Time end_time);
+
 // Returns the stored readings with the time and sensor of one of `keys`.
 // Decodes only the parts that could have them.
 absl::StatusOr<ReadingSet> find_encoded_readings(std::string_view encoded,

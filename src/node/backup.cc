@@ -7,6 +7,7 @@
 
 #include "base/files.h"
 #include "cluster/settings.h"
+#include "node/backup_continuation.h"
 #include "node/backup_copier.h"
 #include "node/backup_reader.h"
 #include "node/cluster_operations.h"
@@ -19,8 +20,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// The number of segments of each LP between two updates of the manifest.
-constexpr int kSegmentsPerStep = 20;
 // A first backup leaves out the history that could expire before it is copied.
 constexpr Duration kMaxExpiryMargin = 10 * kMinute;
 
@@ -103,27 +102,6 @@ absl::Status report_backup_time(RetryingClient& client,
   return absl::IsNotFound(status) ? absl::OkStatus() : status;
 }
 
-absl::StatusOr<std::uint64_t> compute_backup_digest(
-    const BackupArchive& archive, Time time) {
-  BackupReader reader(archive);
-  std::uint64_t digest = 0;
-  for (LpIndex lp = 0; lp < archive.lp_count; ++lp) {
-    TWINWARP_ASSIGN_OR_RETURN(const Segment tail, reader.read_tail(lp, time));
-    digest += compute_digest(restore_snapshot(tail, time));
-  }
-  return digest;
-}
-
-absl::Status create_divergence_error(const BackupArchive& archive,
-                                     std::string_view evidence) {
-  return absl::FailedPreconditionError(fmt::format(
-      "the cluster does not continue the history that \"{}\" has through {}: "
-      "{}; if it runs on copied or older disks, start a backup in a new "
-      "directory",
-      archive.directory.string(), format_time(archive.interval.last_time),
-      evidence));
-}
-
 // Returns the time through which the files can stay: the end of the backup,
 // unless the last files are lost. Fails with kOutOfRange if an intact end has
 // expired.
@@ -154,75 +132,23 @@ absl::StatusOr<Time> find_resume_time(RetryingClient& client,
   return first_time;
 }
 
-absl::Status check_same_cluster(const BackupArchive& archive,
-                                const BackupArchive& cluster) {
-  if (archive.genesis.cluster_id() != cluster.genesis.cluster_id()) {
-    return absl::FailedPreconditionError(fmt::format(
-        "\"{}\" is a backup of cluster {:016x}, not of cluster {:016x}",
-        cluster.directory.string(), archive.genesis.cluster_id(),
-        cluster.genesis.cluster_id()));
-  }
-  const Time last_time = archive.interval.last_time;
-  if (cluster.interval.last_time < last_time) {
-    return create_divergence_error(
-        archive,
-        "it has commit_point=" + format_time(cluster.interval.last_time));
-  }
-  const auto list_switches = [last_time](const pb::Genesis& genesis) {
-    std::vector<std::pair<Time, RevisionId>> switches;
-    for (const pb::VersionSwitch& entry : genesis.switches()) {
-      if (entry.time() >= last_time) break;
-      switches.emplace_back(entry.time(), entry.revision_id());
-    }
-    return switches;
-  };
-  return list_switches(archive.genesis) == list_switches(cluster.genesis)
-             ? absl::OkStatus()
-             : create_divergence_error(archive,
-                                       "their plant edits or upgrades differ");
-}
-
-// Copies the history after `time`, and writes the manifest after each step.
-// Changes `archive` only as far as that is written.
-absl::Status copy_history(BackupCopier& copier, const BackupArchive& cluster,
-                          Time time, BackupArchive& archive) {
-  const Duration step_length =
-      kSegmentsPerStep * cluster.genesis.settings().segment_duration();
-  bool is_first_step = true;
-  do {
-    const Time end_time =
-        std::clamp(cluster.interval.last_time, time, time + step_length);
-    TWINWARP_RETURN_IF_ERROR(
-        copier.copy_step({archive.interval.first_time, time}, end_time));
-    // A new switch is at or after the end of the backup, so the existing files
-    // keep their meaning.
-    if (std::exchange(is_first_step, false)) {
-      archive.genesis = cluster.genesis;
-      TWINWARP_RETURN_IF_ERROR(archive.write_genesis());
-    }
-    archive.interval.last_time = time = end_time;
-    archive.drained_addresses = cluster.drained_addresses;
-    TWINWARP_RETURN_IF_ERROR(archive.write_manifest());
-  } while (time < cluster.interval.last_time);
-  return absl::OkStatus();
-}
-
 absl::Status extend_backup(RetryingClient& client, BackupCopier& copier,
                            const BackupArchive& cluster,
                            BackupArchive& archive) {
   TWINWARP_RETURN_IF_ERROR(check_same_cluster(archive, cluster));
   const absl::StatusOr<Time> time = find_resume_time(client, archive);
   absl::Status status =
-      time.ok() ? copy_history(copier, cluster, *time, archive) : time.status();
+      time.ok()
+          ? copier.copy_history(*time, cluster.interval.last_time, archive)
+          : time.status();
   const Time retained_time = cluster.interval.first_time;
   if (!absl::IsOutOfRange(status) ||
       retained_time <= archive.interval.last_time) {
     return status;
   }
-  archive.interval.retention = archive.genesis.settings().retention();
-  archive.earlier_intervals.push_back(
-      std::exchange(archive.interval, {retained_time, retained_time}));
-  return copy_history(copier, cluster, retained_time, archive);
+  archive.begin_interval(retained_time);
+  return copier.copy_history(retained_time, cluster.interval.last_time,
+                             archive);
 }
 
 // Fills a directory that has no manifest. If that is lost, the files may have
@@ -242,8 +168,9 @@ absl::Status start_backup(RetryingClient& client, BackupCopier& copier,
                cluster.directory.string(),
                format_time(archive.interval.first_time));
   }
-  return has_history ? extend_backup(client, copier, cluster, archive)
-                     : copy_history(copier, cluster, time, archive);
+  return has_history
+             ? extend_backup(client, copier, cluster, archive)
+             : copier.copy_history(time, cluster.interval.last_time, archive);
 }
 
 }  // namespace
@@ -260,7 +187,9 @@ absl::StatusOr<BackupArchive> back_up_history(
   TWINWARP_ASSIGN_OR_RETURN(
       cluster.drained_addresses,
       fetch_drained_addresses(client_options, retry_timeout));
-  BackupCopier copier(client_options, retry_timeout, cluster);
+  BackupCopier copier(
+      create_cluster_fetchers(client_options, retry_timeout, cluster.genesis),
+      cluster);
   absl::StatusOr<BackupArchive> archive =
       BackupArchive::open(directory, &cluster.genesis);
   absl::Status status = archive.status();
@@ -287,13 +216,14 @@ void print_gap_warnings(const BackupArchive& archive) {
   const std::vector<BackupInterval> intervals = archive.list_intervals();
   for (std::size_t index = 1; index < intervals.size(); ++index) {
     const BackupInterval& earlier = intervals[index - 1];
-    fmt::print(stderr,
-               "warning: the backup lacks the history from {0} to {1}, which "
-               "has expired; `restore --at {0}` restores the interval that "
-               "begins at {2}\n",
-               format_time(earlier.last_time),
-               format_time(intervals[index].first_time),
-               format_time(earlier.first_time));
+    fmt::print(
+        stderr,
+        "warning: the backup lacks the history from {0} to {1}, which "
+        "has expired or is lost; `restore --at {0}` restores the interval that "
+        "begins at {2}\n",
+        format_time(earlier.last_time),
+        format_time(intervals[index].first_time),
+        format_time(earlier.first_time));
   }
 }
 

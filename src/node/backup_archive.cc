@@ -115,6 +115,11 @@ std::vector<BackupInterval> BackupArchive::list_intervals() const {
   return intervals;
 }
 
+void BackupArchive::begin_interval(Time time) {
+  interval.retention = genesis.settings().retention();
+  earlier_intervals.push_back(std::exchange(interval, {time, time}));
+}
+
 json BackupArchive::describe_intervals() const {
   const auto describe_interval = [](BackupInterval times) {
     return json{{"first_time", format_time(times.first_time)},

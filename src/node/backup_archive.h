@@ -49,6 +49,8 @@ struct BackupArchive {
 
   // Oldest first; the last one is `interval`.
   std::vector<BackupInterval> list_intervals() const;
+  // Adds `interval` to earlier_intervals, and begins an empty one at `time`.
+  void begin_interval(Time time);
   // Returns first_time, last_time and earlier_intervals.
   nlohmann::json describe_intervals() const;
 
@@ -74,7 +76,7 @@ struct BackupArchive {
   LpIndex lp_count = 0;
   // The newest one.
   BackupInterval interval;
-  // Each is followed by history that expired before it was copied.
+  // Each is followed by history that expired or was lost before it was copied.
   std::vector<BackupInterval> earlier_intervals;
   // The peer addresses of the nodes that were drained during the last run.
   std::vector<std::string> drained_addresses;

@@ -17,6 +17,23 @@ constexpr int kConnectionCount = 4;
 // Keeps the duration of a run independent of the backup's size.
 constexpr std::uintmax_t kMaxVerifiedBytes = std::uintmax_t{1} << 30;
 constexpr std::uint32_t kFirstFormatWithSpans = 4;
+// The number of segments of each LP between two updates of the manifest.
+constexpr int kSegmentsPerStep = 20;
+
+absl::Status fetch_cluster_entry(RetryingClient& client, bool allows_span,
+                                 LpIndex lp, pb::BackupFile::Entry& entry) {
+  TWINWARP_ASSIGN_OR_RETURN(
+      std::string body, client.fetch_body(fmt::format(
+                            "/v1/segment?lp={}&at={}{}", lp, entry.end_time(),
+                            allows_span ? "&span=1" : "")));
+  if (std::string_view span = body; span.starts_with(kSpanResponsePrefix)) {
+    span.remove_prefix(kSpanResponsePrefix.size());
+    entry.set_later_segment_count(consume_record<SegmentIndex>(span));
+    body.erase(0, body.size() - span.size());
+  }
+  entry.set_segment(std::move(body));
+  return absl::OkStatus();
+}
 
 }  // namespace
 
@@ -33,13 +50,41 @@ absl::StatusOr<std::string> RetryingClient::fetch_body(
   return std::move(response.body);
 }
 
-BackupCopier::BackupCopier(const ClientOptions& options, Duration retry_timeout,
-                           BackupArchive cluster)
-    : cluster_(std::move(cluster)), layout_(cluster_.get_layout()) {
-  clients_.reserve(kConnectionCount);
-  while (clients_.size() < kConnectionCount) {
-    clients_.emplace_back(options, retry_timeout);
+std::vector<EntryFetcher> create_cluster_fetchers(const ClientOptions& options,
+                                                  Duration retry_timeout,
+                                                  const pb::Genesis& genesis) {
+  const bool allows_span = genesis.format_version() >= kFirstFormatWithSpans;
+  std::vector<EntryFetcher> fetchers;
+  while (fetchers.size() < kConnectionCount) {
+    fetchers.emplace_back(
+        [client = std::make_shared<RetryingClient>(options, retry_timeout),
+         allows_span](LpIndex lp, pb::BackupFile::Entry& entry) {
+          return fetch_cluster_entry(*client, allows_span, lp, entry);
+        });
   }
+  return fetchers;
+}
+
+absl::Status BackupCopier::copy_history(Time time, Time last_time,
+                                        BackupArchive& archive) {
+  const Duration step_length =
+      kSegmentsPerStep * cluster_.genesis.settings().segment_duration();
+  bool is_first_step = true;
+  do {
+    const Time end_time = std::clamp(last_time, time, time + step_length);
+    TWINWARP_RETURN_IF_ERROR(
+        copy_step({archive.interval.first_time, time}, end_time));
+    // A new switch is at or after the end of the backup, so the existing files
+    // keep their meaning.
+    if (std::exchange(is_first_step, false)) {
+      archive.genesis = cluster_.genesis;
+      TWINWARP_RETURN_IF_ERROR(archive.write_genesis());
+    }
+    archive.interval.last_time = time = end_time;
+    archive.drained_addresses = cluster_.drained_addresses;
+    TWINWARP_RETURN_IF_ERROR(archive.write_manifest());
+  } while (time < last_time);
+  return absl::OkStatus();
 }
 
 absl::Status BackupCopier::copy_step(BackupInterval interval, Time end_time) {
@@ -153,19 +198,19 @@ absl::Status BackupCopier::fetch_entries(const std::vector<LpIndex>& lps,
                                          pb::BackupFile& file) {
   auto& entries = *file.mutable_entries();
   std::atomic<std::size_t> next_index = 0;
-  const auto fetch_remaining = [&](RetryingClient& client) {
+  const auto fetch_remaining = [&](const EntryFetcher& fetch_entry) {
     absl::Status status;
     for (std::size_t index = 0; (index = next_index++) < lps.size();) {
-      status = fetch_entry(client, lps[index], entries.at(lps[index]));
+      status = fetch_entry(lps[index], entries.at(lps[index]));
       if (!status.ok()) next_index = lps.size();
     }
     return status;
   };
   std::vector<std::future<absl::Status>> results;
-  for (RetryingClient& client : clients_) {
+  for (const EntryFetcher& fetcher : fetchers_) {
     if (results.size() == lps.size()) break;
     results.push_back(
-        std::async(std::launch::async, fetch_remaining, std::ref(client)));
+        std::async(std::launch::async, fetch_remaining, std::cref(fetcher)));
   }
   absl::Status status;
   for (auto& result : results) status.Update(result.get());
@@ -175,23 +220,6 @@ absl::Status BackupCopier::fetch_entries(const std::vector<LpIndex>& lps,
                    file.index() + entries.at(lp).later_segment_count(),
                    /*is_fetched=*/true};
   }
-  return absl::OkStatus();
-}
-
-absl::Status BackupCopier::fetch_entry(RetryingClient& client, LpIndex lp,
-                                       pb::BackupFile::Entry& entry) const {
-  const bool allows_span =
-      cluster_.genesis.format_version() >= kFirstFormatWithSpans;
-  TWINWARP_ASSIGN_OR_RETURN(
-      std::string body, client.fetch_body(fmt::format(
-                            "/v1/segment?lp={}&at={}{}", lp, entry.end_time(),
-                            allows_span ? "&span=1" : "")));
-  if (std::string_view span = body; span.starts_with(kSpanResponsePrefix)) {
-    span.remove_prefix(kSpanResponsePrefix.size());
-    entry.set_later_segment_count(consume_record<SegmentIndex>(span));
-    body.erase(0, body.size() - span.size());
-  }
-  entry.set_segment(std::move(body));
   return absl::OkStatus();
 }
 

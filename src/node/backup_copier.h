@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <future>
 #include <map>
 #include <string>
@@ -23,16 +24,29 @@ class RetryingClient {
   Duration retry_timeout_;
 };
 
+// Sets the segment of `entry`, which has its end_time.
+using EntryFetcher =
+    std::function<absl::Status(LpIndex lp, pb::BackupFile::Entry& entry)>;
+
+// Returns one for each connection to a running cluster.
+std::vector<EntryFetcher> create_cluster_fetchers(const ClientOptions& options,
+                                                  Duration retry_timeout,
+                                                  const pb::Genesis& genesis);
+
 // Copies segments from a cluster to the files of a backup.
 class BackupCopier {
  public:
-  // `cluster` has the directory, and the cluster's genesis.
-  BackupCopier(const ClientOptions& options, Duration retry_timeout,
-               BackupArchive cluster);
+  // `cluster` has the directory, and the cluster's genesis. Each of `fetchers`
+  // gets a thread.
+  BackupCopier(std::vector<EntryFetcher> fetchers, BackupArchive cluster)
+      : cluster_(std::move(cluster)),
+        layout_(cluster_.get_layout()),
+        fetchers_(std::move(fetchers)) {}
 
-  // Extends the files from `interval` through `end_time`. Fails with
-  // kOutOfRange if that history has expired.
-  absl::Status copy_step(BackupInterval interval, Time end_time);
+  // Copies the history from `time` through `last_time`, and writes the manifest
+  // after each step. Changes `archive` only as far as that is written. Fails
+  // with kOutOfRange if that history has expired.
+  absl::Status copy_history(Time time, Time last_time, BackupArchive& archive);
 
   // Copies again what the intervals of `archive` have lost. Checks that every
   // file exists, and reads those from next_verified_index on, which it
@@ -49,6 +63,8 @@ class BackupCopier {
     bool is_fetched = false;
   };
 
+  // Extends the files from `interval` through `end_time`.
+  absl::Status copy_step(BackupInterval interval, Time end_time);
   // Gives the file of `first` and the LPs after it all history of `interval`.
   // Replaces what it has after `valid_time`.
   absl::Status update_file(SegmentId first, BackupInterval interval,
@@ -57,13 +73,11 @@ class BackupCopier {
   bool accept_entry(SegmentId id, const pb::BackupFile::Entry& entry);
   absl::Status fetch_entries(const std::vector<LpIndex>& lps,
                              pb::BackupFile& file);
-  absl::Status fetch_entry(RetryingClient& client, LpIndex lp,
-                           pb::BackupFile::Entry& entry) const;
   absl::Status finish_write();
 
   const BackupArchive cluster_;
   const SegmentLayout layout_;
-  std::vector<RetryingClient> clients_;
+  std::vector<EntryFetcher> fetchers_;
   std::map<LpIndex, EntryRange> ranges_;
   // A file is written while the next one is fetched.
   std::future<absl::Status> pending_write_;

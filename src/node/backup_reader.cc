@@ -18,16 +18,7 @@ absl::StatusOr<Segment> BackupReader::read_tail(LpIndex lp, Time time) {
   if (index + entry->later_segment_count() < id.index) {
     return archive_.create_missing_error({lp, index});
   }
-  const Time begin_time = layout_.get_begin_time(id);
-  SegmentCopier copier({.to = time, .compacted_time = begin_time});
-  Segment& tail = copier.get_copy();
-  EncodedSegmentScan scan(entry->segment());
-  TWINWARP_ASSIGN_OR_RETURN(tail.version, scan.open_segment());
-  for (bool has_parts = true; has_parts;) {
-    TWINWARP_ASSIGN_OR_RETURN(has_parts, scan.scan_part(copier));
-  }
-  advance_checkpoint(tail, begin_time);
-  return std::move(tail);
+  return extract_segment(entry->segment(), layout_.get_begin_time(id), time);
 }
 
 BackupInterval BackupReader::extend_interval(BackupInterval interval) {

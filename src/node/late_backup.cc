@@ -173,6 +173,39 @@ absl::Status back_up_late_readings(const ClientOptions& options,
   return status;
 }
 
+absl::StatusOr<std::size_t> copy_late_blocks(Storage& storage,
+                                             const fs::path& backup_directory) {
+  const LatePageFiles files(backup_directory);
+  std::size_t damaged_count = 0;
+  // By the begin of their root range.
+  std::map<LatePosition, std::vector<Reading>> unmerged_readings;
+  for (const std::string& key : storage.list_keys(kLateBlockPrefix)) {
+    if (files.read_page(key).ok()) continue;
+    pb::LateBlock block;
+    block.set_key(key);
+    block.set_readings(storage.read(key).value_or(""));
+    const auto readings = decode_late_block(block);
+    if (!readings.ok()) {
+      ++damaged_count;
+    } else if (LateBlockId::parse_key(key).is_page()) {
+      TWINWARP_RETURN_IF_ERROR(files.write_page(block));
+    } else {
+      for (const Reading& reading : *readings) {
+        const LateRange root = LateRange::create_around(
+            get_first_position(reading.time), LateRange::kRootLevel);
+        unmerged_readings[root.begin].push_back(reading);
+      }
+    }
+  }
+  for (auto& [begin, readings] : unmerged_readings) {
+    for (const pb::LateBlock& page : encode_late_pages(
+             std::move(readings), {begin, LateRange::kRootLevel})) {
+      TWINWARP_RETURN_IF_ERROR(files.write_page(page));
+    }
+  }
+  return damaged_count;
+}
+
 absl::Status restore_late_readings(
     const fs::path& backup_directory, Time end_time,
     const std::function<absl::Status(WriteBatch)>& write_durably) {

@@ -18,6 +18,11 @@ absl::Status back_up_late_readings(
     const ClientOptions& options, const std::filesystem::path& backup_directory,
     Duration retry_timeout);
 
+// Copies the readings in the late archive of a stopped voter, and keeps all
+// pages of the backup. Returns the number of damaged blocks.
+absl::StatusOr<std::size_t> copy_late_blocks(
+    Storage& storage, const std::filesystem::path& backup_directory);
+
 // Writes a voter's copy of the readings through `end_time`.
 absl::Status restore_late_readings(
     const std::filesystem::path& backup_directory, Time end_time,

@@ -1,1 +1,1 @@
-twinwarp_add_layer(replication DEPENDS twinwarp_membership)
+twinwarp_add_layer(replication DEPENDS twinwarp_consensus twinwarp_membership)

@@ -68,6 +68,13 @@ class InvariantChecker {
   void record_query(const Invocation& invocation, const HistoryQuery& query,
                     const absl::StatusOr<HistoryResult>& result);
 
+  // A state that the disks prove to be committed, perhaps before any node has
+  // reported that.
+  void record_offline_state(LpIndex lp, Time time, const LpSummary& summary) {
+    summary_answers_.emplace(
+        time, Answer<LpSummary>{kOfflineNode, {.lps = {lp}}, {summary}});
+  }
+
   // All nodes must know prefixes of one list, which the replay of
   // verify_history follows.
   void record_switches(NodeIndex node, const VersionSwitches& switches);
@@ -79,6 +86,9 @@ class InvariantChecker {
   void verify_history(std::vector<Reading> readings, Time end_time) const;
 
  private:
+  // In messages, stands for `backup --data-dir`.
+  static constexpr NodeIndex kOfflineNode = 999;
+
   using Identity = std::tuple<Time, SensorIndex, std::uint32_t>;
 
   struct Outcome {

@@ -14,6 +14,7 @@
 #include "simulator/data_loss.h"
 #include "simulator/fault_injector.h"
 #include "simulator/message_format.h"
+#include "simulator/offline_check.h"
 #include "simulator/planner.h"
 #include "simulator/power_loss.h"
 #include "simulator/reader.h"
@@ -166,6 +167,7 @@ class Simulation {
     if (detect_lag(parameters_.fault_phase_duration)) {
       report_stall("P4: without any fault, the commit lag exceeded 2s");
     }
+    check_offline_completeness(cluster_, checker_);
     revision_applier_.record_switches();
     const pb::Configuration& newest = cluster_.find_newest_configuration();
     const auto is_expected = [&](const pb::CommitPoint& end) {
@@ -319,6 +321,7 @@ class Simulation {
       settings_changer_.start_actions(2 * parameters_.mean_fault_interval);
     }
     environment_.run_for(parameters_.fault_phase_duration);
+    record_offline_states(injector_.get_context(), checker_);
     // Otherwise few faults would strike while a stopped cluster resumes.
     if (random_.draw_one_in(2)) {
       injector_.wait_for_late_machines();

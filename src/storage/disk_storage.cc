@@ -17,8 +17,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr std::string_view kSegmentsName = "segments";
-
 // Leaves the background thread a tenth of a busy core.
 constexpr int kBackgroundNiceness = 10;
 // At 16 MiB a round, 2 GiB of scenario results take 21 minutes.

@@ -14,6 +14,7 @@ namespace twinwarp {
 // Entries of `directory`.
 inline constexpr std::string_view kDatabaseName = "log";
 inline constexpr std::string_view kMirrorName = "mirror";
+inline constexpr std::string_view kSegmentsName = "segments";
 
 // Afterwards the earlier releases refuse the directory.
 absl::Status prepare_database(const std::filesystem::path& directory,

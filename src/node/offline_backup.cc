@@ -1,0 +1,293 @@
+#include "node/offline_backup.h"
+
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+#include "absl/cleanup/cleanup.h"
+#include "cluster/voter_set.h"
+#include "history/segment_codec.h"
+#include "ingest/series_claim_store.h"
+#include "node/backup_continuation.h"
+#include "node/backup_copier.h"
+#include "node/genesis.h"
+#include "node/late_backup.h"
+#include "node/stopped_disk.h"
+#include "plant/model/plant_model.h"
+#include "storage/file_io.h"
+
+namespace twinwarp {
+namespace {
+
+namespace fs = std::filesystem;
+
+using StoppedDisks = std::vector<std::unique_ptr<StoppedDisk>>;
+
+constexpr std::size_t kMaxPrintedIntervalCount = 20;
+
+absl::StatusOr<StoppedDisks> open_stopped_disks(
+    const std::vector<fs::path>& data_directories,
+    const fs::path& copy_directory) {
+  StoppedDisks disks;
+  for (const fs::path& data_directory : data_directories) {
+    TWINWARP_ASSIGN_OR_RETURN(const std::vector<fs::path> databases,
+                              find_databases(data_directory));
+    if (databases.empty()) {
+      fmt::print(stderr, "warning: \"{}\" has no database\n",
+                 data_directory.string());
+    }
+    for (const fs::path& database : databases) {
+      const fs::path copy = copy_directory / std::to_string(disks.size());
+      TWINWARP_ASSIGN_OR_RETURN(disks.emplace_back(),
+                                StoppedDisk::open(database, copy));
+    }
+  }
+  return disks;
+}
+
+absl::StatusOr<OfflineHistory> read_offline_history(const StoppedDisks& disks) {
+  std::vector<OfflineDisk*> pointers;
+  for (const auto& disk : disks) pointers.push_back(disk.get());
+  TWINWARP_ASSIGN_OR_RETURN(
+      OfflineHistory history,
+      OfflineHistory::read_disks(
+          pointers, {.load_model = std::bind_front(load_node_model, SlowLp()),
+                     .version = plant::kModelVersion}));
+  for (const auto& disk : disks) {
+    if (std::ranges::count(history.get_disks(), disk.get()) == 0) {
+      fmt::print(stderr,
+                 "warning: \"{}\" is ignored, because it has no genesis that "
+                 "names its cluster\n",
+                 disk->get_name());
+    } else if (disk->is_salvaged()) {
+      fmt::print(stderr,
+                 "warning: \"{}\" is damaged; its intact records count\n",
+                 disk->get_name());
+    }
+  }
+  return history;
+}
+
+BackupArchive describe_disks(const OfflineHistory& history,
+                             const fs::path& directory) {
+  BackupArchive cluster{.directory = directory,
+                        .genesis = history.get_genesis(),
+                        .lp_count = history.get_lp_count(),
+                        .interval = {kMinTime, history.get_commit_time()}};
+  const pb::ControlState& state = history.get_control_state();
+  for (const pb::Member& member : state.configuration().members()) {
+    if (std::ranges::count(state.drained_nodes(), member.index()) > 0)
+      cluster.drained_addresses.push_back(member.address());
+  }
+  return cluster;
+}
+
+absl::Status fetch_offline_entry(OfflineHistory& history, LpIndex lp,
+                                 pb::BackupFile::Entry& entry) {
+  TWINWARP_ASSIGN_OR_RETURN(SegmentCopy copy,
+                            history.read_segment_at(lp, entry.end_time()));
+  const SegmentLayout layout = history.get_layout();
+  entry.set_later_segment_count(
+      layout.find_segment(lp, copy.end_time).index -
+      layout.find_segment(lp, entry.end_time()).index);
+  entry.set_segment(std::move(copy.encoded));
+  return absl::OkStatus();
+}
+
+absl::Status check_equal_digests(OfflineHistory& history,
+                                 const BackupArchive& archive) {
+  const Time time = archive.interval.last_time;
+  TWINWARP_ASSIGN_OR_RETURN(const std::uint64_t expected,
+                            compute_backup_digest(archive, time));
+  std::uint64_t digest = 0;
+  for (LpIndex lp = 0; lp < archive.lp_count; ++lp) {
+    TWINWARP_ASSIGN_OR_RETURN(const LpState state,
+                              history.read_state(lp, time));
+    digest += compute_digest(state.snapshot);
+  }
+  return digest == expected
+             ? absl::OkStatus()
+             : create_divergence_error(
+                   archive, "their digests differ at " + format_time(time));
+}
+
+// Fails with kNotFound if there is neither a backup nor a complete time.
+absl::StatusOr<BackupArchive> copy_complete_times(OfflineHistory& history,
+                                                  const fs::path& directory) {
+  const BackupArchive cluster = describe_disks(history, directory);
+  absl::StatusOr<BackupArchive> archive = BackupArchive::open(directory);
+  if (!absl::IsNotFound(archive.status())) {
+    TWINWARP_RETURN_IF_ERROR(archive.status());
+    TWINWARP_RETURN_IF_ERROR(check_same_cluster(*archive, cluster));
+  } else if (fs::exists(directory / "segments")) {
+    return absl::FailedPreconditionError(fmt::format(
+        "\"{}\" has segments but no manifest.json; use a new directory",
+        directory.string()));
+  }
+  BackupCopier copier({[&history](LpIndex lp, pb::BackupFile::Entry& entry) {
+                        return fetch_offline_entry(history, lp, entry);
+                      }},
+                      cluster);
+  for (const auto& times : history.find_complete_times()) {
+    const Time first_time = boost::icl::first(times);
+    const Time last_time = boost::icl::last(times);
+    if (!archive.ok()) {
+      archive = cluster;
+      archive->interval = {first_time, first_time};
+    } else if (last_time <= archive->interval.last_time) {
+      continue;
+    } else if (first_time <= archive->interval.last_time) {
+      TWINWARP_RETURN_IF_ERROR(check_equal_digests(history, *archive));
+    } else {
+      archive->begin_interval(first_time);
+    }
+    TWINWARP_RETURN_IF_ERROR(
+        copier.copy_history(archive->interval.last_time, last_time, *archive));
+  }
+  return archive;
+}
+
+std::vector<OfflineBackup::MissingHistory> list_missing_history(
+    const OfflineHistory& history, const std::vector<BackupInterval>& saved) {
+  std::vector<OfflineBackup::MissingHistory> missing;
+  for (LpIndex lp = 0; lp < history.get_lp_count(); ++lp) {
+    TimeSet times = history.get_missing_times(lp);
+    for (const BackupInterval& interval : saved) {
+      times -= TimeSet::interval_type::closed(interval.first_time,
+                                              interval.last_time);
+    }
+    for (const auto& interval : times) {
+      missing.push_back(
+          {lp, boost::icl::first(interval), boost::icl::last(interval)});
+    }
+  }
+  std::ranges::stable_sort(missing, {},
+                           &OfflineBackup::MissingHistory::first_time);
+  return missing;
+}
+
+std::vector<NodeIndex> list_absent_nodes(const OfflineHistory& history) {
+  const NodeIndex node_count = std::max<NodeIndex>(
+      history.get_genesis().node_count(),
+      history.get_control_state().configuration().members_size());
+  std::vector<NodeIndex> nodes;
+  for (NodeIndex node = 0; node < node_count; ++node) {
+    if (!history.get_nodes().contains(node)) nodes.push_back(node);
+  }
+  return nodes;
+}
+
+void print_losses(const OfflineBackup& backup, const VoterSet& voters) {
+  if (!backup.absent_nodes.empty()) {
+    fmt::print(stderr, "warning: no disk of the nodes [{}] was read\n",
+               fmt::join(backup.absent_nodes, ", "));
+  }
+  const std::size_t absent_voter_count = std::ranges::count_if(
+      backup.absent_nodes,
+      [&voters](NodeIndex node) { return voters.contains_node(node); });
+  if (absent_voter_count >= voters.get_quorum_size()) {
+    fmt::print(stderr,
+               "warning: {} of them are voters, so late readings and series "
+               "claims may be missing, and the cluster may have committed "
+               "history after {}\n",
+               absent_voter_count, format_time(backup.commit_time));
+  }
+  const auto& missing = backup.missing_history;
+  for (std::size_t index = 0;
+       index < std::min(missing.size(), kMaxPrintedIntervalCount); ++index) {
+    fmt::print(stderr, "warning: no disk has LP {} from {} to {}\n",
+               missing[index].lp, format_time(missing[index].first_time),
+               format_time(missing[index].last_time));
+  }
+  if (missing.size() > kMaxPrintedIntervalCount) {
+    fmt::print(stderr, "warning: --json lists all {} missing intervals\n",
+               missing.size());
+  }
+}
+
+absl::Status copy_voter_records(const OfflineHistory& history,
+                                const BackupArchive& archive) {
+  // It only merges the claims, since its disk discards writes.
+  SeriesClaimStore merged(*history.get_disks().front());
+  const auto merge_claims = [&merged](pb::SeriesClaims claims) {
+    merged.store_claims(std::move(claims), /*replaces_scope=*/false,
+                        [](const auto&) {});
+  };
+  const auto list_claims = [](const SeriesClaimStore& store) {
+    pb::SeriesClaims claims;
+    for (std::size_t index = 0; store.read_page(index).claims_size() > 0;)
+      claims.MergeFrom(store.read_page(index++));
+    return claims;
+  };
+  for (OfflineDisk* disk : history.get_disks()) {
+    merge_claims(list_claims(SeriesClaimStore(*disk)));
+    TWINWARP_ASSIGN_OR_RETURN(const std::size_t damaged_count,
+                              copy_late_blocks(*disk, archive.directory));
+    if (damaged_count > 0) {
+      fmt::print(stderr,
+                 "warning: \"{}\" has {} damaged blocks of late readings\n",
+                 disk->get_name(), damaged_count);
+    }
+  }
+  TWINWARP_ASSIGN_OR_RETURN(pb::SeriesClaims saved,
+                            archive.read_series_claims());
+  merge_claims(std::move(saved));
+  const pb::SeriesClaims claims = list_claims(merged);
+  return claims.claims().empty() ? absl::OkStatus()
+                                 : archive.write_series_claims(claims);
+}
+
+}  // namespace
+
+nlohmann::json OfflineBackup::describe_result() const {
+  nlohmann::json result = archive.describe_intervals();
+  result["commit_point"] = format_time(commit_time);
+  result["absent_nodes"] = absent_nodes;
+  nlohmann::json& entries = result["missing_history"] = nlohmann::json::array();
+  for (const MissingHistory& missing : missing_history) {
+    entries.push_back({{"lp", missing.lp},
+                       {"first_time", format_time(missing.first_time)},
+                       {"last_time", format_time(missing.last_time)}});
+  }
+  return result;
+}
+
+absl::StatusOr<OfflineBackup> back_up_stopped_nodes(
+    const std::vector<fs::path>& data_directories, const fs::path& directory) {
+  TWINWARP_RETURN_IF_ERROR(create_directories_durably(directory));
+  TWINWARP_ASSIGN_OR_RETURN(const FileDescriptor lock,
+                            lock_directory(directory, 0));
+  const fs::path copy_directory = directory / "disk-copies";
+  TWINWARP_RETURN_IF_ERROR(remove_tree(copy_directory));
+  const absl::Cleanup remove_copies = [&copy_directory] {
+    remove_tree(copy_directory).IgnoreError();
+  };
+  TWINWARP_ASSIGN_OR_RETURN(
+      const StoppedDisks disks,
+      open_stopped_disks(data_directories, copy_directory));
+  TWINWARP_ASSIGN_OR_RETURN(OfflineHistory history,
+                            read_offline_history(disks));
+  absl::StatusOr<BackupArchive> archive =
+      copy_complete_times(history, directory);
+  if (!absl::IsNotFound(archive.status()))
+    TWINWARP_RETURN_IF_ERROR(archive.status());
+  OfflineBackup backup{
+      .commit_time = history.get_commit_time(),
+      .absent_nodes = list_absent_nodes(history),
+      .missing_history = list_missing_history(
+          history, archive.ok() ? archive->list_intervals()
+                                : std::vector<BackupInterval>())};
+  print_losses(backup, VoterSet(history.get_genesis()));
+  if (!archive.ok()) {
+    return absl::DataLossError(
+        "there is no committed time at which these disks have all LPs; add "
+        "the disks of further nodes, also old or damaged ones");
+  }
+  TWINWARP_RETURN_IF_ERROR(copy_voter_records(history, *archive));
+  backup.archive = *std::move(archive);
+  return backup;
+}
+
+}  // namespace twinwarp

@@ -1,0 +1,87 @@
+#include "node/stopped_disk.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "storage/conversion/conversion.h"
+#include "storage/file_io.h"
+
+namespace twinwarp {
+namespace {
+
+namespace fs = std::filesystem;
+
+// A bad sector becomes zeros, as it does for a node.
+absl::Status copy_readable_blocks(const fs::path& source,
+                                  const fs::path& target) {
+  if (!fs::is_directory(source)) {
+    TWINWARP_ASSIGN_OR_RETURN(
+        const std::string bytes,
+        read_blocks(source, BlockReader::Source::kPageCache));
+    return write_file_durably(target, bytes);
+  }
+  TWINWARP_RETURN_IF_ERROR(create_directories_durably(target));
+  TWINWARP_ASSIGN_OR_RETURN(const auto paths, list_directory(source));
+  for (const fs::path& path : paths) {
+    if (path.filename() == kSegmentsName) continue;
+    TWINWARP_RETURN_IF_ERROR(
+        copy_readable_blocks(path, target / path.filename()));
+  }
+  return absl::OkStatus();
+}
+
+bool is_database(const fs::path& directory) {
+  // Formats 1 and 2 lack some of them.
+  return fs::exists(directory / kMirrorName) ||
+         fs::exists(directory / kSegmentsName) ||
+         fs::exists(directory / "LOCK");
+}
+
+}  // namespace
+
+absl::StatusOr<std::vector<fs::path>> find_databases(
+    const fs::path& directory) {
+  if (is_database(directory)) return std::vector{directory};
+  TWINWARP_ASSIGN_OR_RETURN(std::vector<fs::path> data_directories,
+                            list_directory(directory / "data"));
+  data_directories.push_back(directory);
+  std::vector<fs::path> databases;
+  for (const fs::path& data_directory : data_directories) {
+    if (is_database(data_directory / "database"))
+      databases.push_back(data_directory / "database");
+  }
+  return databases;
+}
+
+StoppedDisk::StoppedDisk(const fs::path& database)
+    : OfflineDisk(database.string()), segments_(database / kSegmentsName) {}
+
+absl::StatusOr<std::unique_ptr<StoppedDisk>> StoppedDisk::open(
+    const fs::path& database, const fs::path& copy_directory) {
+  // Segments are immutable, so a node that starts later does no harm.
+  const auto lock = lock_directory(database / "..", 0);
+  if (absl::IsAlreadyExists(lock.status())) {
+    return absl::AlreadyExistsError(
+        fmt::format("a node runs on \"{}\"; stop it first", database.string()));
+  }
+  TWINWARP_RETURN_IF_ERROR(lock.status());
+  TWINWARP_RETURN_IF_ERROR(copy_readable_blocks(database, copy_directory));
+  std::unique_ptr<StoppedDisk> disk(new StoppedDisk(database));
+  TWINWARP_ASSIGN_OR_RETURN(disk->copy_,
+                            DiskStorage::open(copy_directory, [](auto) {}));
+  return disk;
+}
+
+std::optional<std::string> StoppedDisk::read(std::string_view key) {
+  if (key.starts_with(kSegmentPrefix)) {
+    auto segment = segments_.read_segment(key);
+    if (!segment.ok())
+      throw StorageError(std::string(segment.status().message()));
+    if (segment->has_value()) return *std::move(segment);
+  }
+  // The conversion of format 1 moves its segments into the copy.
+  return copy_->read(key);
+}
+
+}  // namespace twinwarp
