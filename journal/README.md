@@ -137,6 +137,7 @@ describes the code of its time. The [docs](../docs) describe the present.
 - [Production orders](orders.md)
 - [Inventories and manual corrections](inventory.md)
 - [Thresholds](thresholds.md)
+- [Due dates](due-dates.md)
 - [The speed of the plant's event handler](plant-handler-speed.md)
 - [Loading the large plant](plant-loading.md)
 - [The generated reference plant](reference-plant.md)

@@ -132,3 +132,10 @@ groups:
         annotations:
           summary: "{{ $labels.object }} will probably hold {{ $labels.part_count }} parts within an hour."
           action: "`GET /v1/forecast` has the times; try a remedy as a what-if."
+      - alert: TwinwarpOrdersLate
+        expr: max by (job) (twinwarp_forecast_late_orders) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} orders will probably miss their due time."
+          action: "`GET /v1/forecast` lists them; try a new sequence or overtime as a what-if."

@@ -37,6 +37,7 @@ tests:
       - {series: 'twinwarp_cluster_voters{job="twinwarp"}', values: 4x30}
       - {series: 'twinwarp_cluster_zone_risk{job="twinwarp"}', values: 1x30}
       - {series: 'twinwarp_missing_segments{job="twinwarp"}', values: 900x30}
+      - {series: 'twinwarp_forecast_late_orders{job="twinwarp"}', values: 2x30}
       - {series: 'twinwarp_cluster_evictions_total{job="twinwarp"}', values: 0+1x30}
       - {series: 'twinwarp_disk_free_bytes{job="twinwarp"}', values: 10x30}
       - {series: 'twinwarp_disk_total_bytes{job="twinwarp"}', values: 100x30}
@@ -55,4 +56,4 @@ tests:
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 30m
-        exp_samples: [{labels: "{}", value: 18}]
+        exp_samples: [{labels: "{}", value: 19}]

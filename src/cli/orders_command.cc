@@ -32,12 +32,15 @@ void print_orders(const OrdersOptions& options) {
   const nlohmann::json response = get_or_throw(
       HttpClient(options.client).request_json("GET", "/v1/orders"));
   if (options.prints_json) return fmt::print("{}\n", response.dump());
-  constexpr std::string_view kRow = "{:>10}  {:20}  {:12}  {:12}  {:8}  {}\n";
-  fmt::print(kRow, "sequence", "id", "variant", "color", "status", "source");
+  constexpr std::string_view kRow =
+      "{:>10}  {:20}  {:12}  {:12}  {:8}  {:12}  {}\n";
+  fmt::print(kRow, "sequence", "id", "variant", "color", "status", "source",
+             "due");
   for (const nlohmann::json& order : response["orders"]) {
     fmt::print(kRow, order["sequence"].dump(), order.value("id", ""),
                order.value("variant", "-"), order.value("color", "-"),
-               order.value("status", ""), order.value("source", ""));
+               order.value("status", ""), order.value("source", ""),
+               order.value("due", ""));
     if (order.contains("reason"))
       fmt::print("{:12}{}\n", "", order.value("reason", ""));
   }

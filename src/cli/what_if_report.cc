@@ -25,9 +25,9 @@ std::string format_text(const json& value) {
 
 // Truncates the times in `value` to seconds and converts them to `zone`.
 void localize_times(json& value, absl::TimeZone zone) {
-  constexpr std::array kTimeFields = {"from",         "to",      "starved_from",
-                                      "blocked_from", "left_at", "mean",
-                                      "p10",          "p50",     "p90"};
+  constexpr std::array kTimeFields = {
+      "from", "to",  "starved_from", "blocked_from", "left_at",
+      "mean", "p10", "p50",          "p90",          "due"};
   for (const auto& field : value.items()) {
     json& child = field.value();
     absl::Time time;
@@ -137,6 +137,33 @@ std::string format_threshold(const json& threshold) {
       text += fmt::format("; {} {}", name, format_text(time));
   }
   return text + "\n";
+}
+
+std::string format_on_time(const json& order) {
+  if (order["on_time_probability"].is_null()) return "unknown";
+  json estimate = order;
+  estimate["probability"] = order["on_time_probability"];
+  return format_probability(estimate);
+}
+
+// Lists the orders that are late in some run.
+std::string format_due_orders(const json& outcome, const std::string& prefix) {
+  if (!outcome.contains("orders")) return "";
+  constexpr int kMaxLineCount = 20;
+  std::string text = fmt::format(
+      "{}{} of the {} orders that are due first will probably be late\n",
+      prefix, outcome["late_order_count"].dump(), outcome["orders"].size());
+  for (int line_count = 0; const json& order : outcome["orders"]) {
+    const json& probability = order["on_time_probability"];
+    if (probability.is_null() || probability == 1) continue;
+    if (++line_count > kMaxLineCount) return text + "--json lists all orders\n";
+    text += fmt::format(
+        "{}{} is due {}, leaves {} (p50), and is on time with probability {}",
+        prefix, format_text(order["id"]), format_text(order["due"]),
+        format_text(order["departure"]["p50"]),
+        format_pair(order, format_on_time));
+  }
+  return text;
 }
 
 std::string format_deadlock(const json& seed, const json& cycle) {
@@ -278,6 +305,8 @@ std::string format_comparison(const json& result, const json& area,
     for (const json& threshold : alternative.value("thresholds", json::array()))
       text +=
           format_text(alternative["name"]) + ": " + format_threshold(threshold);
+    text +=
+        format_due_orders(alternative, format_text(alternative["name"]) + ": ");
     for (const json& deadlock : alternative.value("deadlocks", json::array()))
       text += format_text(alternative["name"]) + ": " +
               format_deadlock(deadlock["seed"], deadlock["objects"]);
@@ -309,6 +338,7 @@ std::string format_findings(const json& result) {
   }
   for (const json& threshold : result.value("thresholds", json::array()))
     text += format_threshold(threshold);
+  text += format_due_orders(result, "");
   for (const json& run : result["runs"]) {
     for (const json& cycle : run["deadlocks"]) {
       text += format_deadlock(run["seed"], cycle);

@@ -275,10 +275,13 @@ void ScenarioService::query_forecast(const pb::ForecastQuery& query,
                                   kForecastQueryTimeout);
 }
 
-std::optional<pb::ScenarioRecord> ScenarioService::read_local_forecast() {
+std::optional<pb::ScenarioRecord> ScenarioService::read_local_forecast(
+    const std::function<bool(const pb::ScenarioRecord&)>& is_needed) {
   std::optional<Scheduler>& scheduler = implementation_->scheduler;
   if (!scheduler) return std::nullopt;
-  absl::StatusOr<pb::ScenarioRecord> record = scheduler->read_forecast();
+  absl::StatusOr<pb::ScenarioRecord> record = scheduler->read_forecast(false);
+  if (!record.ok() || !is_needed(*record)) return std::nullopt;
+  record = scheduler->read_forecast(true);
   if (!record.ok()) return std::nullopt;
   return *std::move(record);
 }

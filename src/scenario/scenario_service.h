@@ -82,7 +82,9 @@ class ScenarioService {
   // As ForecastRecord::list_forecasts.
   void list_forecasts(std::uint32_t limit, Callback<pb::ScenarioRecords> done);
   // Returns nothing unless this node is the scheduler and has a forecast.
-  std::optional<pb::ScenarioRecord> read_local_forecast();
+  // It reads nothing unless is_needed holds for the first replication.
+  std::optional<pb::ScenarioRecord> read_local_forecast(
+      const std::function<bool(const pb::ScenarioRecord&)>& is_needed);
   void read_forecast(pb::ScenarioRead::Detail detail,
                      Callback<pb::ScenarioRecord> done);
   // Every node must register the same functions before it handles messages.

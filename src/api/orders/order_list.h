@@ -10,6 +10,8 @@ namespace twinwarp {
 struct SourceOrder {
   std::uint64_t source = 0;
   plant::Order order;
+  // 0 if it has none.
+  Time due_time = 0;
 };
 
 // Returns the orders of all sources in `snapshot`.
@@ -22,10 +24,11 @@ inline std::vector<SourceOrder> list_orders(const PlantVersion& version,
     if (version.get_definition().objects[state.object].type !=
         plant::ObjectType::kSource)
       continue;
-    plant::visit_orders(plant::StateView(state.bytes),
-                        [&](const plant::Order& order) {
-                          orders.push_back({state.object, order});
-                        });
+    plant::visit_orders_with_due_times(
+        plant::StateView(state.bytes),
+        [&](const plant::Order& order, Time due_time) {
+          orders.push_back({state.object, order, due_time});
+        });
   }
   return orders;
 }

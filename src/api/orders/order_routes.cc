@@ -59,6 +59,7 @@ json describe_order(const plant::PlantDefinition& plant,
   if (order.color != plant::kNoAttribute) {
     result["color"] = plant.colors.at(order.color);
   }
+  if (entry.due_time != 0) result["due"] = format_time(entry.due_time);
   if (order.status == plant::OrderStatus::kStarted) {
     result["start_time"] = format_time(order.end_time);
   } else if (order.status == plant::OrderStatus::kRejected) {

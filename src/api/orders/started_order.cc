@@ -10,7 +10,7 @@ std::optional<ProvisionalIdRange> find_provisional_id_range(
     return std::nullopt;
   const std::uint64_t serial_number = started.order.serial_number;
   std::optional<std::uint64_t> last_sighted;
-  for (const auto& [source, order] : orders) {
+  for (const auto& [source, order, due_time] : orders) {
     if (source == started.source && order.has_serial_number && order.is_sighted)
       last_sighted = std::max(last_sighted.value_or(0),
                               std::uint64_t{order.serial_number});

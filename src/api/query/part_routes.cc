@@ -100,7 +100,8 @@ std::string find_order_start(const PlantVersion& plant,
   const auto id = decode_record<plant::PartId>(argument);
   OrderStartLookup lookup;
   std::map<std::uint64_t, std::vector<Time>> end_times;
-  for (const auto& [source, order] : list_body_orders(plant, snapshot)) {
+  for (const auto& [source, order, due_time] :
+       list_body_orders(plant, snapshot)) {
     if (order.status == plant::OrderStatus::kPlanned) continue;
     end_times[source].push_back(order.end_time);
     if (order.id == id && order.status == plant::OrderStatus::kStarted)

@@ -32,7 +32,8 @@ pb::WatchedPart::Status find_part_status(const PlantVersion& version,
     return pb::WatchedPart::NOT_STARTED;
   const plant::PlantDefinition& plant = version.get_definition();
   auto status = pb::WatchedPart::UNKNOWN;
-  for (const auto& [source, order] : list_body_orders(version, snapshot)) {
+  for (const auto& [source, order, due_time] :
+       list_body_orders(version, snapshot)) {
     if (order.id != id) continue;
     status = plant.has_body_id_sensors ||
                      (order.has_serial_number && !order.is_sighted)

@@ -9,6 +9,7 @@
 #include <set>
 
 #include "absl/strings/ascii.h"
+#include "api/scenario/due_order_json.h"
 #include "api/scenario/scenario_text.h"
 #include "api/scenario/threshold_json.h"
 #include "scenario/request.h"
@@ -162,6 +163,7 @@ class ResultDescriber {
                                 std::optional<plant::AreaIndex> area,
                                 json& description) const {
     add_threshold_estimates(plant_, request_, result, description);
+    add_due_estimates(request_, result, description);
     if (request_.has_target())
       description["target"] = describe_with_baseline(result, describe_target);
     if (result.has_settling()) {

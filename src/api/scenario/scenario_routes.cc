@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 #include <utility>
 
+#include "api/scenario/due_order_json.h"
 #include "api/scenario/forecast_record_json.h"
 #include "api/scenario/scenario_csv.h"
 #include "api/scenario/scenario_history.h"
@@ -452,9 +453,13 @@ void write_metrics(const ScenarioApi& api, MetricWriter& writer) {
   writer.add_gauge("scenario_baselines", "Baselines in this node's cache.",
                    static_cast<double>(statistics.baseline_count));
   const auto plant = api.context.get_plant();
-  if (plant->thresholds.empty()) return;
-  if (const auto forecast = api.scenarios.read_local_forecast())
-    write_threshold_metrics(*plant, *forecast, writer);
+  const auto forecast =
+      api.scenarios.read_local_forecast([&](const pb::ScenarioRecord& first) {
+        return !plant->thresholds.empty() || has_due_orders(first);
+      });
+  if (!forecast) return;
+  write_threshold_metrics(*plant, *forecast, writer);
+  write_due_metrics(*forecast, writer);
 }
 
 }  // namespace

@@ -6,7 +6,6 @@
 
 #include "base/status.h"
 #include "plant/file/read_thresholds.h"
-#include "scenario/statistics/threshold_estimates.h"
 #include "scenario/store/result_reader.h"
 
 namespace twinwarp {
@@ -47,6 +46,16 @@ nlohmann::json describe_threshold(const pb::ScenarioThreshold& threshold) {
   return description;
 }
 
+nlohmann::json describe_time_percentiles(const TimePercentiles& times) {
+  nlohmann::json description;
+  for (std::size_t index = 0; index < times.size(); ++index) {
+    const std::optional<Time> time = times[index];
+    description[fmt::format("p{}", kPercentiles[index])] =
+        time ? nlohmann::json(format_time(*time)) : nlohmann::json();
+  }
+  return description;
+}
+
 void add_threshold_estimates(const plant::PlantDefinition& plant,
                              const pb::ScenarioRequest& request,
                              const pb::ScenarioResult& result,
@@ -58,11 +67,7 @@ void add_threshold_estimates(const plant::PlantDefinition& plant,
     entry.update({{"probability", probability.probability},
                   {"low", probability.low},
                   {"high", probability.high}});
-    for (std::size_t index = 0; index < times.size(); ++index) {
-      const std::optional<Time> time = times[index];
-      entry["time"][fmt::format("p{}", kPercentiles[index])] =
-          time ? nlohmann::json(format_time(*time)) : nlohmann::json();
-    }
+    entry["time"] = describe_time_percentiles(times);
   }
 }
 

@@ -6,6 +6,7 @@
 #include "api/metrics.h"
 #include "plant/definition/definition.h"
 #include "scenario/scenario.pb.h"
+#include "scenario/statistics/threshold_estimates.h"
 
 namespace twinwarp {
 
@@ -14,6 +15,7 @@ absl::Status parse_request_thresholds(const plant::PlantDefinition& plant,
                                       const nlohmann::json& body,
                                       pb::ScenarioRequest& request);
 nlohmann::json describe_threshold(const pb::ScenarioThreshold& threshold);
+nlohmann::json describe_time_percentiles(const TimePercentiles& times);
 
 // Sets description["thresholds"] if the request or the plant has any.
 void add_threshold_estimates(const plant::PlantDefinition& plant,

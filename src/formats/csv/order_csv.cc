@@ -29,6 +29,7 @@ std::map<std::string, std::size_t> find_order_columns(const CsvHeader& header) {
              {"sequence", "sequence_number", "sequence_no", "seq", "seq_no"});
   add_column("variant", {"variant", "model"});
   add_column("color", {"color", "colour"});
+  add_column("due", {"due", "due_date", "due_time"});
   add_column("source", {"source"});
   add_column("cancel", {"cancel", "cancelled", "canceled"});
   return columns;

@@ -11,6 +11,7 @@
 #include "plant/flow/ideal_time.h"
 #include "plant/flow/transfer_time.h"
 #include "plant/inventory/census.h"
+#include "plant/orders/due_orders.h"
 #include "plant/orders/orders.h"
 #include "plant/resources/availability.h"
 #include "plant/resources/failure_times.h"
@@ -77,6 +78,10 @@ void apply_change(Step& step, const PartId& id) {
 
 void apply_change(Step& step, const OrderChange& change) {
   apply_order_change(step, change);
+}
+
+void apply_change(Step& step, const DueChange& change) {
+  apply_due_change(step, change);
 }
 
 void apply_change(Step& step, const PartCorrection& correction) {

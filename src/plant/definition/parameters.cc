@@ -264,6 +264,7 @@ bool has_parameter(const ObjectDefinition& object, Parameter parameter) {
       return is_spare || (is_station(type) && !object.is_device());
     case Parameter::kInterval:
     case Parameter::kOrder:
+    case Parameter::kDue:
     case Parameter::kRemovePart:
     case Parameter::kVariantMix:
     case Parameter::kColorMix:
@@ -329,6 +330,8 @@ absl::StatusOr<ParameterChange> interpret_change(const PlantDefinition& plant,
           fmt::format("must be a body ID of {}", PartId::kSyntax));
     case Parameter::kOrder:
       return parse_order_value(plant, text);
+    case Parameter::kDue:
+      return parse_due_value(text);
     case Parameter::kInventory:
     case Parameter::kMovePart:
     case Parameter::kRemovePart:

@@ -45,16 +45,19 @@ enum class Parameter : std::uint32_t {
   kMovePart,
   kRemovePart,
   kThreshold,
+  kDue,
 };
-inline constexpr std::array<std::string_view, 29> kParameterNames = {
-    "fork",        "stop_for",      "cycle_time", "interval",
-    "travel_time", "dwell_time",    "mtbf",       "mttr",
-    "capacity",    "count",         "batch_size", "rework_rate",
-    "scrap_rate",  "calendar",      "overtime",   "variant_mix",
-    "color_mix",   "watch",         "insert",     "remove",
-    "add_sensor",  "remove_sensor", "selection",  "selected_value",
-    "order",       "inventory",     "move_part",  "remove_part",
-    "threshold"};
+inline constexpr std::array<std::string_view, 30> kParameterNames = {
+    "fork",          "stop_for",    "cycle_time",
+    "interval",      "travel_time", "dwell_time",
+    "mtbf",          "mttr",        "capacity",
+    "count",         "batch_size",  "rework_rate",
+    "scrap_rate",    "calendar",    "overtime",
+    "variant_mix",   "color_mix",   "watch",
+    "insert",        "remove",      "add_sensor",
+    "remove_sensor", "selection",   "selected_value",
+    "order",         "inventory",   "move_part",
+    "remove_part",   "threshold",   "due"};
 
 inline constexpr SensorIndex kSensorsPerObject = 32;
 
@@ -135,7 +138,7 @@ std::optional<PartId> parse_correctable_id(std::string_view text);
 using ParameterChange =
     std::variant<Parameters, StopChange, WeightChange, PartId, RemovalChange,
                  SensorRemovalChange, OrderChange, TransferTimeChange,
-                 PartCorrection>;
+                 PartCorrection, DueChange>;
 
 // Interprets `value`, which may be relative to `current`, or to the input link
 // of a transfer. Whether it fails depends on neither. Requires:

@@ -6,6 +6,7 @@
 #include "plant/flow/area_exits.h"
 #include "plant/flow/ideal_time.h"
 #include "plant/inventory/inventory_records.h"
+#include "plant/orders/due_orders.h"
 #include "plant/orders/orders.h"
 #include "plant/resources/availability.h"
 #include "plant/resources/loans.h"
@@ -38,6 +39,8 @@ void discard_part(Step& step, Part part, DepartureReason reason) {
   return_carrier(step, part);
   if (is_presence_recorded(step, part.id))
     report_departure(step, part.id, reason);
+  if (step.get_core().has_tracking_flag(kLogsExits)) [[unlikely]]
+    log_exit(step, part.id, reason == DepartureReason::kShipped);
   if (const auto* watch =
           step.get_view().find_record_by_id<WatchRecord>(part.id)) {
     step.modify_record(watch).departure_time = step.get_time();

@@ -118,6 +118,8 @@ void dispatch_message(Step& step, const Event& event, const Message& message) {
       return handle_tracking_message(step, event, message);
     case MessageKind::kOrder:
       return handle_order_message(step, event.sender, message);
+    case MessageKind::kExitLogRequest:
+      return step.set_tracking_flag(kLogsExits, true);
     case MessageKind::kSupplyQuery:
     case MessageKind::kSurvey:
     case MessageKind::kSurveyReply:

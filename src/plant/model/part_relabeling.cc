@@ -4,6 +4,7 @@
 
 #include "absl/container/flat_hash_map.h"
 #include "base/cooperative_yield.h"
+#include "plant/orders/due_orders.h"
 #include "plant/state/current_object.h"
 #include "plant/state/message.h"
 #include "plant/state/records.h"
@@ -139,8 +140,11 @@ std::vector<LabelFields> list_read_label_fields(const PlantDefinition& plant,
                                                 const Tiling& tiling,
                                                 const Snapshot& fork) {
   std::vector<LabelFields> fields(tiling.tile_groups.size());
+  const bool logs_exits = has_due_times(fork);
   for (const ObjectState& state : fork.objects) {
     count_work_steps();
+    if (logs_exits && is_exit(plant.objects[state.object]))
+      fields[tiling.object_tiles[state.object]] |= kIdField;
     fields[tiling.object_tiles[state.object]] |=
         get_read_fields(plant, tiling, state.object, StateView(state.bytes));
   }

@@ -23,11 +23,50 @@ std::vector<std::size_t> list_record_offsets(const Step& step) {
   return offsets;
 }
 
+// The pages of each array follow `header` without a gap.
+template <typename Element>
+const Element& get_array_element(const OrderTableRecord& header,
+                                 std::size_t array_offset,
+                                 std::uint32_t index) {
+  return *reinterpret_cast<const Element*>(
+      reinterpret_cast<const std::byte*>(&header + 1) + array_offset +
+      (index / kOrdersPerPage + 1) * sizeof(RecordHeader) +
+      index * sizeof(Element));
+}
+
+// Requires: header.has_due_times.
+const OrderDueTime& get_due_element(const OrderTableRecord& header,
+                                    std::uint32_t index) {
+  const std::size_t page_count = std::max(header.capacity / kOrdersPerPage, 1U);
+  return get_array_element<OrderDueTime>(
+      header,
+      page_count * sizeof(RecordHeader) + header.capacity * sizeof(OrderEntry),
+      index);
+}
+
+template <typename Element>
+void append_pages(Step& step, std::uint32_t capacity) {
+  for (std::uint32_t index = 0; index < capacity; index += kOrdersPerPage)
+    step.append_array_record<Element>(std::min(capacity, kOrdersPerPage));
+}
+
 }  // namespace
+
+void visit_orders_with_due_times(
+    const StateView& state, absl::FunctionRef<void(const Order&, Time)> visit) {
+  const auto* const header = state.find_record<OrderTableRecord>();
+  if (header == nullptr || !header->has_due_times)
+    return visit_orders(state, [&](const Order& order) { visit(order, 0); });
+  for (std::uint32_t index = 0; index < header->capacity; ++index) {
+    const Order& order = get_array_element<OrderEntry>(*header, 0, index).order;
+    if (order.status != OrderStatus::kNone)
+      visit(order, get_due_element(*header, index).time);
+  }
+}
 
 OrderTable::OrderTable(Step& step)
     : step_(step), header_(step.get_view().find_record<OrderTableRecord>()) {
-  if (header_ == nullptr) rebuild_table();
+  if (header_ == nullptr) rebuild_table(false);
 }
 
 std::size_t OrderTable::count_planned_orders() const {
@@ -73,7 +112,7 @@ std::vector<Order> OrderTable::list_planned_orders_before(
 void OrderTable::store_order(const Order& order) {
   assign_entry(find_index(order.id), order);
   if (get_min_capacity(header_->order_count) > header_->capacity) {
-    rebuild_table();
+    rebuild_table(header_->has_due_times);
   }
 }
 
@@ -87,17 +126,31 @@ void OrderTable::erase_order(const PartId& id) {
        index = (index + 1) & mask) {
     const Order& order = get_entry(index).order;
     if (((index - get_home_index(order.id)) & mask) >= ((index - gap) & mask)) {
+      assign_due_time(gap, get_due_time(index));
       assign_entry(std::exchange(gap, index), order);
     }
   }
+  assign_due_time(gap, 0);
   assign_entry(gap, {});
 }
 
+void OrderTable::set_due_time(const PartId& id, Time due_time) {
+  if (!find_order(id)) return;
+  if (due_time != 0 && !header_->has_due_times) rebuild_table(true);
+  assign_due_time(find_index(id), due_time);
+}
+
+Time OrderTable::get_due_time(std::uint32_t index) const {
+  return header_->has_due_times ? get_due_element(*header_, index).time : 0;
+}
+
+void OrderTable::assign_due_time(std::uint32_t index, Time due_time) {
+  if (due_time != get_due_time(index))
+    step_.modify_record(&get_due_element(*header_, index)).time = due_time;
+}
+
 const OrderEntry& OrderTable::get_entry(std::uint32_t index) const {
-  return *reinterpret_cast<const OrderEntry*>(
-      reinterpret_cast<const std::byte*>(header_ + 1) +
-      (index / kOrdersPerPage + 1) * sizeof(RecordHeader) +
-      index * sizeof(OrderEntry));
+  return get_array_element<OrderEntry>(*header_, 0, index);
 }
 
 std::uint32_t OrderTable::get_home_index(const PartId& id) const {
@@ -163,14 +216,18 @@ void OrderTable::assign_entry(std::uint32_t index, const Order& order) {
   update_tree(kEndedTree, header.capacity + index);
 }
 
-void OrderTable::rebuild_table() {
-  std::vector<Order> orders;
-  visit_orders(step_.get_view(),
-               [&](const Order& order) { orders.push_back(order); });
+void OrderTable::rebuild_table(bool has_due_times) {
+  std::vector<std::pair<Order, Time>> orders;
+  visit_orders_with_due_times(step_.get_view(),
+                              [&](const Order& order, Time due_time) {
+                                orders.emplace_back(order, due_time);
+                              });
   // One erasure, because each moves the records after the table.
   if (header_ != nullptr) {
-    step_.erase_record_range(step_.get_view().get_offset(header_),
-                             list_record_offsets<OrderEntry>(step_).back());
+    step_.erase_record_range(
+        step_.get_view().get_offset(header_),
+        header_->has_due_times ? list_record_offsets<OrderDueTime>(step_).back()
+                               : list_record_offsets<OrderEntry>(step_).back());
   }
   // Starts with the last one, so that no erasure moves the others.
   for (auto offsets = list_record_offsets<OrderBlockRecord>(step_);
@@ -179,12 +236,16 @@ void OrderTable::rebuild_table() {
   }
 
   const std::uint32_t capacity = std::bit_ceil(get_min_capacity(orders.size()));
-  step_.append_record(OrderTableRecord{.capacity = capacity});
-  for (std::uint32_t index = 0; index < capacity; index += kOrdersPerPage) {
-    step_.append_array_record<OrderEntry>(std::min(capacity, kOrdersPerPage));
-  }
+  step_.append_record(
+      OrderTableRecord{.capacity = capacity, .has_due_times = has_due_times});
+  append_pages<OrderEntry>(step_, capacity);
+  if (has_due_times) append_pages<OrderDueTime>(step_, capacity);
   header_ = step_.get_view().find_record<OrderTableRecord>();
-  for (const Order& order : orders) assign_entry(find_index(order.id), order);
+  for (const auto& [order, due_time] : orders) {
+    const std::uint32_t index = find_index(order.id);
+    assign_entry(index, order);
+    assign_due_time(index, due_time);
+  }
 }
 
 }  // namespace twinwarp::plant

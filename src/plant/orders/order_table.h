@@ -3,6 +3,7 @@
 #include <optional>
 #include <vector>
 
+#include "absl/functional/function_ref.h"
 #include "plant/state/step.h"
 
 namespace twinwarp::plant {
@@ -27,6 +28,10 @@ void visit_orders(const StateView& state, Visitor visit) {
       });
 }
 
+// Calls visit(order, due_time) for each order, with 0 for no due time.
+void visit_orders_with_due_times(
+    const StateView& state, absl::FunctionRef<void(const Order&, Time)> visit);
+
 // The orders in the state of a source: a hash table by ID with linear probing,
 // and two tournament trees over its entries. An operation takes amortized
 // logarithmic time for each order that it affects. Like a reference into the
@@ -49,6 +54,8 @@ class OrderTable {
   // Adds `order`, or replaces the one with its ID.
   void store_order(const Order& order);
   void erase_order(const PartId& id);
+  // Does nothing without such an order. A `due_time` of 0 removes it.
+  void set_due_time(const PartId& id, Time due_time);
 
  private:
   enum Tree : std::uint8_t { kPlannedTree, kEndedTree };
@@ -64,7 +71,9 @@ class OrderTable {
   std::optional<Order> find_first_order(Tree tree) const;
   void update_tree(Tree tree, std::uint32_t leaf);
   void assign_entry(std::uint32_t index, const Order& order);
-  void rebuild_table();
+  Time get_due_time(std::uint32_t index) const;
+  void assign_due_time(std::uint32_t index, Time due_time);
+  void rebuild_table(bool has_due_times);
 
   Step& step_;
   const OrderTableRecord* header_;

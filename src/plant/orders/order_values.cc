@@ -10,6 +10,7 @@
 #include "absl/strings/numbers.h"
 #include "absl/strings/str_split.h"
 #include "base/status.h"
+#include "plant/definition/clock_time.h"
 #include "plant/definition/field_error.h"
 #include "plant/definition/names.h"
 #include "plant/definition/parameters.h"
@@ -22,8 +23,8 @@ using Json = nlohmann::json;
 
 // The next value marks the reading of a lost hold.
 constexpr std::uint32_t kMaxOrderSequence = 0xfffffffe;
-constexpr std::array<std::string_view, 6> kOrderFields = {
-    "id", "sequence", "variant", "color", "source", "cancel"};
+constexpr std::array<std::string_view, 7> kOrderFields = {
+    "id", "sequence", "variant", "color", "source", "cancel", "due"};
 
 bool parse_attribute(const std::string& text, std::size_t count,
                      std::uint8_t& attribute) {
@@ -48,6 +49,24 @@ absl::StatusOr<std::string> format_attribute(
   if (index) return fmt::to_string(*index);
   return create_field_error(
       field, value, fmt::format("must be one of {}", fmt::join(names, ", ")));
+}
+
+// Returns the Unix time in whole seconds, or 0 for "none".
+absl::StatusOr<std::uint32_t> parse_due_seconds(const Calendar& calendar,
+                                                const Json& value) {
+  if (value == "none") return 0;
+  const std::string text =
+      value.is_number_integer() ? value.dump() : get_text(value);
+  // A date lasts until the last second of its day.
+  absl::StatusOr<Time> time = parse_clock_time(calendar, text + "T23:59:59", 0);
+  if (!time.ok()) time = parse_clock_time(calendar, text, 0);
+  // A time of day has become one of 1970, and so have Unix seconds.
+  if (time.ok() && *time > 366 * kDay && *time / kSecond <= UINT32_MAX)
+    return *time / kSecond;
+  return create_field_error(
+      "due", value,
+      R"(must be a date such as "2027-01-11", a local time such as )"
+      R"("2027-01-11T06:00", an RFC 3339 time before 2106, or "none")");
 }
 
 std::string get_order_id(const Json& order) {
@@ -124,6 +143,13 @@ class OrderConverter {
         format_attribute(order, "variant", plant_.variants));
     TWINWARP_ASSIGN_OR_RETURN(const std::string color,
                               format_attribute(order, "color", plant_.colors));
+    if (const Json due = order.value("due", Json()); !due.is_null()) {
+      if (calendar_ == nullptr) calendar_ = &get_main_calendar(plant_);
+      TWINWARP_ASSIGN_OR_RETURN(const std::uint32_t seconds,
+                                parse_due_seconds(*calendar_, due));
+      due_values_[{source, sequence.get<std::uint32_t>()}] =
+          fmt::format("{} {:x}", id, seconds);
+    }
     const auto [entry, is_unique] = values_.try_emplace(
         {source, sequence.get<std::uint32_t>()},
         IndexedText{fmt::format("{} {} {}", id, variant, color), index});
@@ -147,17 +173,23 @@ class OrderConverter {
       }
     }
     std::vector<Reading> readings;
-    readings.reserve(values_.size());
-    for (const auto& [key, value] : values_) {
-      readings.push_back({time_,
-                          get_parameter_sensor(key.first, Parameter::kOrder),
-                          key.second, Value::from_string(value.text)});
-      if (indexes != nullptr) indexes->push_back(value.index);
-    }
+    readings.reserve(values_.size() + due_values_.size());
+    const auto append_reading = [&](const OrderKey& key, Parameter parameter,
+                                    const std::string& text) {
+      readings.push_back({time_, get_parameter_sensor(key.first, parameter),
+                          key.second, Value::from_string(text)});
+      if (indexes != nullptr) indexes->push_back(values_.at(key).index);
+    };
+    for (const auto& [key, value] : values_)
+      append_reading(key, Parameter::kOrder, value.text);
+    for (const auto& [key, text] : due_values_)
+      append_reading(key, Parameter::kDue, text);
     return readings;
   }
 
  private:
+  // The source and the sequence number.
+  using OrderKey = std::pair<ObjectIndex, std::uint32_t>;
   struct IndexedText {
     std::string text;
     std::uint32_t index = 0;
@@ -233,12 +265,25 @@ class OrderConverter {
   const Time time_;
   std::vector<ObjectIndex> body_sources_;
   std::set<std::pair<ObjectIndex, std::string>> ids_;
-  // By source and sequence number.
-  std::map<std::pair<ObjectIndex, std::uint32_t>, IndexedText> values_;
+  std::map<OrderKey, IndexedText> values_;
+  std::map<OrderKey, std::string> due_values_;
+  // Null until an order has a due time.
+  const Calendar* calendar_ = nullptr;
   std::vector<std::pair<ObjectIndex, IndexedText>> cancellations_;
 };
 
 }  // namespace
+
+absl::StatusOr<DueChange> parse_due_value(std::string_view text) {
+  const std::pair<std::string, std::string> words =
+      absl::StrSplit(convert_to_absl(text), absl::MaxSplits(' ', 1));
+  const std::optional<PartId> id = PartId::parse_text(words.first);
+  std::uint32_t seconds = 0;
+  if (id && absl::SimpleHexAtoi(words.second, &seconds))
+    return DueChange{*id, seconds * kSecond};
+  return absl::InvalidArgumentError(
+      "must be an order ID, followed by its due time in hexadecimal seconds");
+}
 
 absl::StatusOr<OrderChange> parse_order_value(const PlantDefinition& plant,
                                               std::string_view text) {

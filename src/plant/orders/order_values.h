@@ -4,7 +4,9 @@
 // number as Reading::sequence. Its value is "ID VARIANT COLOR", with an index
 // or "-" for each attribute, or only "ID" for a cancellation. A letter after
 // COLOR is the RequestExtent: the index of `limit` in kWrappingSequences from
-// "a", from "A" if `wraps`, or from "E" if also `is_limit_isolated`.
+// "a", from "A" if `wraps`, or from "E" if also `is_limit_isolated`. Its due
+// time is a reading of SOURCE:due with the same time and sequence number, and
+// the value "ID SECONDS", with the Unix time in hexadecimal.
 
 #include <array>
 #include <cstdint>
@@ -55,14 +57,22 @@ struct OrderChange {
   std::uint32_t cycle_index = 0;
 };
 
+struct DueChange {
+  PartId id;
+  // 0 removes it.
+  Time due_time = 0;
+};
+
+absl::StatusOr<DueChange> parse_due_value(std::string_view text);
+
 // Leaves OrderChange::sequence at 0.
 absl::StatusOr<OrderChange> parse_order_value(const PlantDefinition& plant,
                                               std::string_view text);
 
-// Converts an array of {"id", "sequence", "variant"?, "color"?, "source"?} and
-// {"id", "cancel": true, "source"?} to readings at `time`. An error names the
-// order, the field and the value. `indexes` receives the index in `orders` of
-// each reading.
+// Converts an array of {"id", "sequence", "variant"?, "color"?, "source"?,
+// "due"?} and {"id", "cancel": true, "source"?} to readings at `time`. An error
+// names the order, the field and the value. `indexes` receives the index in
+// `orders` of each reading.
 absl::StatusOr<std::vector<Reading>> convert_orders(
     const PlantDefinition& plant, const nlohmann::json& orders, Time time,
     std::vector<std::uint32_t>* indexes = nullptr);

@@ -2,6 +2,7 @@
 
 #include "absl/container/flat_hash_set.h"
 #include "plant/flow/jobs.h"
+#include "plant/orders/due_orders.h"
 #include "plant/orders/evicted_orders.h"
 #include "plant/orders/sequence_wrap.h"
 #include "plant/tracking/directory.h"
@@ -257,6 +258,7 @@ void begin_order_forecast(Step& step) {
     step.modify_record(history).forgotten = {};
   delay_source_part(step);
   update_source_part(step);
+  request_exit_logs(step);
 }
 
 void hold_first_part(Step& step) { delay_source_part(step, 2); }

@@ -140,6 +140,8 @@ enum class MessageKind : std::uint8_t {
   kNeighborDownShare,
   // See plant/inventory/inventory_records.h.
   kInventory = 100,
+  // See plant/orders/due_orders.h.
+  kExitLogRequest = 110,
 };
 
 struct Message {

@@ -130,6 +130,8 @@ enum class RecordKind : std::uint16_t {
   kSerialOffset = 215,
   kPartClaim = 216,
   kThreshold = 217,
+  kOrderDueTime = 230,
+  kExitLog = 231,
 };
 
 }  // namespace twinwarp::plant

@@ -412,7 +412,8 @@ struct OrderTableRecord {
   std::uint32_t capacity = 0;
   std::uint32_t order_count = 0;
   std::uint32_t planned_count = 0;
-  std::uint32_t reserved = 0;
+  // Whether array records with `capacity` OrderDueTimes follow the entries.
+  std::uint32_t has_due_times = 0;
 };
 struct OrderEntry {
   static constexpr RecordKind kKind = RecordKind::kOrderEntry;
@@ -420,6 +421,12 @@ struct OrderEntry {
   Order order;
   // For each tree, the value of the inner node that has this entry's index.
   std::array<std::uint32_t, 2> first_leaves{};
+};
+struct OrderDueTime {
+  static constexpr RecordKind kKind = RecordKind::kOrderDueTime;
+
+  // 0 if the order with the same index has none.
+  Time time = 0;
 };
 
 // On a source; see plant/orders/evicted_orders.h. The key is the position in a

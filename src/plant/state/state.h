@@ -66,6 +66,8 @@ enum TrackingFlag : std::uint16_t {
   kHasWithdrawnJobs = 8,
   // It has a DeferredRevocationRecord.
   kHasDeferredRevocation = 32,
+  // See plant/orders/due_orders.h.
+  kLogsExits = 128,
   // It is a source that has received orders.
   kHasOrders = 256,
   // A counter has surveyed it; see plant/estimation/observations.h.

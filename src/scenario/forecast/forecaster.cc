@@ -268,7 +268,7 @@ absl::Status Forecaster::check_availability() const {
 }
 
 absl::StatusOr<pb::ScenarioRecord> Forecaster::read_record(
-    pb::ScenarioRead::Detail detail) {
+    pb::ScenarioRead::Detail detail, bool uses_ensemble) {
   TWINWARP_RETURN_IF_ERROR(check_availability());
   const pb::ScenarioRequest& request = current_->get_request();
   if (const std::uint32_t revision = context_.definition->find_revision(
@@ -279,7 +279,8 @@ absl::StatusOr<pb::ScenarioRecord> Forecaster::read_record(
                     "edit is committed",
                     revision));
   }
-  const ScenarioJob* const ensemble = ensemble_.request_result();
+  const ScenarioJob* const ensemble =
+      uses_ensemble ? ensemble_.request_result() : nullptr;
   return (ensemble != nullptr ? *ensemble : *current_).copy_record(detail);
 }
 

@@ -32,7 +32,7 @@ class Forecaster : public RunProducer {
                         pb::RunPriority priority) const override;
 
   absl::StatusOr<pb::ScenarioRecord> read_record(
-      pb::ScenarioRead::Detail detail);
+      pb::ScenarioRead::Detail detail, bool uses_ensemble = true);
   void query_forecast(const pb::ForecastQuery& query,
                       Callback<pb::ForecastAnswer> done);
 

@@ -7,6 +7,7 @@
 #include "plant/changes/thresholds.h"
 #include "plant/kpi/deadlock.h"
 #include "plant/kpi/station_load.h"
+#include "plant/orders/due_orders.h"
 
 namespace twinwarp {
 namespace {
@@ -76,6 +77,15 @@ void complete_interval(const plant::PlantDefinition& definition,
   }
 }
 
+void complete_due_orders(pb::RunResult& result) {
+  auto orders = plant::resolve_due_orders(result.due_evidence());
+  result.clear_due_evidence();
+  result.mutable_outcome()->set_due_order_count(orders.size());
+  orders.resize(std::min(orders.size(), plant::kMaxDueOrderCount));
+  result.mutable_outcome()->set_due_orders(
+      std::string(get_array_bytes(orders)));
+}
+
 void merge_intervals(const auto& part, auto& merged) {
   for (int index = 0; index < part.size(); ++index)
     merge_interval(part[index], merged[index]);
@@ -97,6 +107,7 @@ void merge_all_but_samples(const pb::RunResult& part, pb::RunResult& merged) {
   merged.mutable_profile()->MergeFrom(profile);
   merged.mutable_values()->MergeFrom(part.values());
   merged.mutable_waits()->append(part.waits());
+  merged.mutable_due_evidence()->append(part.due_evidence());
   for (int scope = 0; scope < part.final_contents_size(); ++scope)
     merged.mutable_final_contents()->at(scope) += part.final_contents(scope);
   merge_intervals(part.intervals(), *merged.mutable_intervals());
@@ -197,6 +208,7 @@ void KpiRecorder::record_final_state(const Snapshot& snapshot) {
     entry.set_key(key);
     entry.set_time(time);
   }
+  result_.set_due_evidence(plant::collect_due_evidence(snapshot, fork_time_));
   for (const plant::Wait& wait : plant::list_waits(*definition_, snapshot)) {
     append_record(*result_.mutable_waits(), wait);
   }
@@ -231,6 +243,7 @@ void complete_run_result(const plant::PlantDefinition& definition,
             [](const auto& left, const auto& right) {
               return left.key() < right.key();
             });
+  complete_due_orders(result);
   const auto waits = decode_array<plant::Wait>(result.waits());
   result.clear_waits();
   if (waits.empty()) return;

@@ -50,8 +50,8 @@ class Scheduler {
   // Must succeed before each handle_request.
   absl::Status prepare_request();
 
-  absl::StatusOr<pb::ScenarioRecord> read_forecast() {
-    return forecaster_.read_record(pb::ScenarioRead::RESULT);
+  absl::StatusOr<pb::ScenarioRecord> read_forecast(bool uses_ensemble) {
+    return forecaster_.read_record(pb::ScenarioRead::RESULT, uses_ensemble);
   }
   std::size_t count_unfinished_scenarios() const { return entries_.size(); }
 

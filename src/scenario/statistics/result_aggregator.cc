@@ -9,6 +9,7 @@
 #include "rpc/message_codec.h"
 #include "scenario/request.h"
 #include "scenario/run/run_result.h"
+#include "scenario/statistics/due_estimates.h"
 #include "scenario/statistics/settling.h"
 #include "scenario/store/result_reader.h"
 
@@ -132,6 +133,7 @@ void ResultAggregator::add_runs(std::uint32_t replication,
                                            : *outcomes_.mutable_baseline_runs();
     pb::RunOutcome& outcome = *outcomes.Add();
     outcome = run.outcome();
+    limit_due_orders(request_, outcome);
     outcome.set_start_job_count(get_sample_totals(run, 0).plant.job_count);
     outcome.set_meets_target(meets_target(values.back()));
     if (view == kScenarioView && request_.has_settling()) {

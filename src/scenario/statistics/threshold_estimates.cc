@@ -8,6 +8,25 @@
 
 namespace twinwarp {
 
+TimePercentiles estimate_time_percentiles(const std::vector<Time>& times,
+                                          std::size_t run_count,
+                                          Time fork_time) {
+  std::vector<double> delays(run_count, INFINITY);
+  std::ranges::transform(times, delays.begin(), [&](Time time) {
+    return static_cast<double>(time - fork_time);
+  });
+  std::ranges::sort(delays);
+  TimePercentiles percentiles;
+  for (std::size_t index = 0; index < kPercentiles.size(); ++index) {
+    const double delay = run_count == 1
+                             ? delays[0]
+                             : compute_percentile(delays, kPercentiles[index]);
+    if (std::isfinite(delay))
+      percentiles[index] = fork_time + std::llround(delay);
+  }
+  return percentiles;
+}
+
 std::vector<ThresholdEstimate> estimate_thresholds(
     const plant::PlantDefinition& definition,
     const pb::ScenarioRequest& request, const pb::ScenarioResult& result) {
@@ -17,27 +36,17 @@ std::vector<ThresholdEstimate> estimate_thresholds(
   std::vector<ThresholdEstimate> estimates;
   for (const plant::Threshold& threshold :
        has_own ? list_thresholds(request) : definition.thresholds) {
-    std::vector<double> delays;
+    std::vector<Time> times;
     for (const pb::RunOutcome& run : result.scenario_runs()) {
       for (const pb::ThresholdCrossing& crossing : run.crossings()) {
-        if (crossing.key() != key || crossing.time() > end_time) continue;
-        delays.push_back(
-            static_cast<double>(crossing.time() - request.fork_time()));
+        if (crossing.key() == key && crossing.time() <= end_time)
+          times.push_back(crossing.time());
       }
     }
-    ThresholdEstimate estimate = {
-        threshold,
-        estimate_probability(delays.size(), result.scenario_runs_size())};
-    std::ranges::sort(delays);
-    delays.resize(result.scenario_runs_size(), INFINITY);
-    for (std::size_t index = 0; index < kPercentiles.size(); ++index) {
-      const double delay =
-          delays.size() == 1 ? delays[0]
-                             : compute_percentile(delays, kPercentiles[index]);
-      if (std::isfinite(delay))
-        estimate.times[index] = request.fork_time() + std::llround(delay);
-    }
-    estimates.push_back(estimate);
+    const std::uint32_t run_count = result.scenario_runs_size();
+    estimates.push_back(
+        {threshold, estimate_probability(times.size(), run_count),
+         estimate_time_percentiles(times, run_count, request.fork_time())});
     ++key;
   }
   return estimates;

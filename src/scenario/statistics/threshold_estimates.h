@@ -11,12 +11,19 @@
 
 namespace twinwarp {
 
+// For each of kPercentiles; absent if it is infinitely late.
+using TimePercentiles = std::array<std::optional<Time>, kPercentiles.size()>;
+
+// The runs that `times` lacks are infinitely late.
+TimePercentiles estimate_time_percentiles(const std::vector<Time>& times,
+                                          std::size_t run_count,
+                                          Time fork_time);
+
 struct ThresholdEstimate {
   plant::Threshold threshold;
   // Of a crossing until the end of the window.
   ProbabilityEstimate probability;
-  // For each of kPercentiles. A run without a crossing is infinitely late.
-  std::array<std::optional<Time>, kPercentiles.size()> times;
+  TimePercentiles times;
 };
 
 // Estimates the thresholds of `request`, or else those of `definition`.

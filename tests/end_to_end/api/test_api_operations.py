@@ -107,6 +107,8 @@ def test_metrics_include_every_series_that_an_alert_uses(line_api):
     expected.remove("twinwarp_sensor_disagreement_seconds")
     # Only a plant with thresholds has it; see test_what_if_thresholds.py.
     expected.remove("twinwarp_forecast_threshold_seconds")
+    # Likewise for due times; see test_what_if_due_dates.py.
+    expected.remove("twinwarp_forecast_late_orders")
 
     def has_expected_series():
         line_api.post_readings([], source="gateway", watermark=time.time_ns())

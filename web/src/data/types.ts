@@ -292,6 +292,18 @@ export interface ThresholdEstimate extends Probability {
   time: Record<"p10" | "p50" | "p90", string | null>;
 }
 
+export interface DueEstimate {
+  /** Null if a run ends before both the departure and the due time. */
+  on_time_probability: number | null;
+  departure: Record<"p10" | "p50" | "p90", string | null>;
+}
+
+export interface DueOrder extends DueEstimate {
+  id: string;
+  due: string;
+  baseline?: DueEstimate;
+}
+
 export interface Target {
   kpi: string;
   area?: string;
@@ -308,6 +320,8 @@ interface Outcome extends Totals {
   target?: Probability & { baseline?: Probability };
   departures: Departure[];
   thresholds?: ThresholdEstimate[];
+  orders?: DueOrder[];
+  late_order_count?: number;
   extension?: { to: string; beyond: Totals; overall: Totals | null };
   /** Null for changes without a baseline. */
   is_settled?: boolean | null;

@@ -112,6 +112,9 @@ export function ComparisonTable(props: {
         describeThreshold(thresholds[index], runCount).slice(1).join("; "),
     ]);
   }
+  if (alternatives.some(({ orders }) => orders)) {
+    rows.push(["Orders probably late", (entry) => entry.late_order_count]);
+  }
   for (const [kpi, { label }] of Object.entries(KPIS)) {
     rows.push([
       label,

@@ -13,6 +13,7 @@ import {
   useResource,
 } from "../data/use_resource";
 import { ComparisonTable } from "./comparison";
+import { DueOrderTable } from "./due_orders";
 import { EarlyChangeNotice } from "./early_changes";
 import { KpiChart } from "./kpi_chart";
 import { listAnswers } from "./result_answers";
@@ -149,6 +150,11 @@ export function ResultCards<T extends ResultSource>(props: {
           </>
         )}
       </ResourceCard>
+      {result.orders && !result.alternatives && (
+        <ResourceCard title="Orders" class="speculative" resource={resource}>
+          {() => <DueOrderTable result={result} />}
+        </ResourceCard>
+      )}
       {!result.alternatives && (
         <ResourceCard title="Areas" class="speculative" resource={resource}>
           {() => <AreaTable result={result} />}
