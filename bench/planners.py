@@ -14,6 +14,12 @@ from percentiles import compute_percentiles
 _MAX_ATTEMPT_COUNT = 30
 # In seconds.
 _RETRY_INTERVAL = 0.1
+_EXECUTION_FIELDS = (
+    "wall_seconds",
+    "worker_count",
+    "failed_attempt_count",
+    "recovered_run_count",
+)
 
 
 class Planners:
@@ -28,6 +34,8 @@ class Planners:
         # The submission time of each unfinished what-if.
         self.pending: dict[str, int] = {}
         self._waits: list[int] = []
+        # The `execution` of each what-if that is done.
+        self._executions: list[Any] = []
         self._failures: list[Any] = []
 
     def start_planners(self, workers: Workers, planner_count: int) -> None:
@@ -67,6 +75,7 @@ class Planners:
             del self.pending[scenario_id]
             if reply.json.get("status") == "done":
                 self._waits.append(reply.end - start)
+                self._executions.append(reply.json["execution"])
             else:
                 self._failures.append(reply.json)
         return not self.pending
@@ -78,10 +87,16 @@ class Planners:
             self._poller.send_request("DELETE", f"/v1/scenarios/{scenario_id}")
         report = {
             "wait_s": compute_percentiles(waits, SECOND),
+            "done_waits_s": [round(wait / SECOND, 1) for wait in self._waits],
+            **{
+                name: [round(execution[name], 1) for execution in self._executions]
+                for name in _EXECUTION_FIELDS
+            },
             "done_count": len(self._waits),
             "unfinished_count": len(self.pending),
             "refused_or_failed_count": len(self._failures),
             "last_failure": self._failures[-1] if self._failures else None,
         }
         self.pending, self._waits, self._failures = {}, [], []
+        self._executions = []
         return report

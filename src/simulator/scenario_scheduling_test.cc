@@ -199,6 +199,22 @@ TEST_F(SparedSchedulerTest, TimeWarpRunOutlivesItsScheduler) {
   verify_failover(request, 100 * kMillisecond);
 }
 
+TEST_F(SparedSchedulerTest, NewSchedulerKnowsAllNodesOfARecoveredRun) {
+  set_task_intervals(100 * kMillisecond);
+  pb::ScenarioRequest request = create_request();
+  request.set_horizon(20 * kSecond);
+  request.set_engine(pb::ScenarioRequest::TIME_WARP);
+  request.set_worker_count(2);
+  const std::string id = submit_scenario(request);
+  environment_.run_for(2 * kSecond);
+
+  kill_scheduler();
+
+  const pb::ScenarioExecution execution = wait_until_done(id).execution();
+  EXPECT_EQ(execution.recovered_run_count(), 1);
+  EXPECT_EQ(execution.worker_count(), 2);
+}
+
 TEST_F(SparedSchedulerTest, RunsOutliveTheCoordinator) {
   set_task_intervals(50 * kMillisecond);
   const std::string id = submit_scenario(create_paired_request(24));

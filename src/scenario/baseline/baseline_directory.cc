@@ -353,8 +353,8 @@ std::optional<NodeIndex> BaselineDirectory::start_recording(
   const auto location =
       result_locations_.extract(get_recording_key(entry, horizon));
   const bool is_running = location && location.mapped().is_running;
-  std::optional<NodeIndex> node =
-      is_running ? location.mapped().node : entry.find_copy(idle_nodes);
+  std::optional<NodeIndex> node = is_running ? location.mapped().nodes.front()
+                                             : entry.find_copy(idle_nodes);
   if (!node) node = choose_node(entry, horizon, idle_nodes);
   if (!node) return std::nullopt;
   pb::RunSpecification specification = specify_recording(entry, horizon, *node);

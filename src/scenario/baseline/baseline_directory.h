@@ -19,7 +19,8 @@ namespace twinwarp {
 using SharedResult = std::shared_ptr<const std::string>;
 
 struct ResultLocation {
-  NodeIndex node = 0;
+  // All workers of an unfinished run. The first has the result.
+  std::vector<NodeIndex> nodes;
   bool is_running = false;
   double progress = 1;
 };

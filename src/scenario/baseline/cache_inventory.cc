@@ -1,7 +1,6 @@
 #include "scenario/baseline/cache_inventory.h"
 
 #include "query/query_service.h"
-#include "rpc/message_codec.h"
 #include "scenario/inventory.pb.h"
 #include "scenario/membership.h"
 #include "scenario/run/run_host.h"
@@ -31,21 +30,20 @@ void CacheInventory::record_inventories(
     const absl::StatusOr<HistoryResult>& inventories) {
   deadline_ = kMinTime;
   if (!inventories.ok()) return;
-  for (const std::vector<std::string>& values : *inventories) {
-    for (const std::string& value : values) {
-      // Its node did not answer.
-      if (value.empty()) continue;
-      const auto inventory = parse_message<pb::NodeInventory>(value);
-      baselines_.set_copies(inventory.node(), inventory.baselines());
-      for (const std::string& key : inventory.result_keys())
-        locations_[key] = {inventory.node()};
-      for (const auto& entry : inventory.run_progress()) {
-        const ResultLocation run = {inventory.node(), true, entry.second};
-        // A run may have a backup.
-        ResultLocation& best =
-            locations_.try_emplace(entry.first, run).first->second;
-        if (best.is_running && run.progress > best.progress) best = run;
-      }
+  for (const auto& inventory :
+       parse_node_results<pb::NodeInventory>(*inventories)) {
+    baselines_.set_copies(inventory.node(), inventory.baselines());
+    for (const std::string& key : inventory.result_keys())
+      locations_[key] = {.nodes = {inventory.node()}};
+    for (const pb::NodeInventory::Run& entry : inventory.runs()) {
+      const ResultLocation run = {
+          .nodes = {entry.nodes().begin(), entry.nodes().end()},
+          .is_running = true,
+          .progress = entry.progress()};
+      // A run may have a backup.
+      ResultLocation& best =
+          locations_.try_emplace(entry.result_key(), run).first->second;
+      if (best.is_running && run.progress > best.progress) best = run;
     }
   }
   baselines_.set_result_locations(locations_);

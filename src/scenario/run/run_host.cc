@@ -128,6 +128,9 @@ RunHost::RunHost(const ScenarioContext& context)
   context.twin.register_history_function(
       kInventoryFunction,
       {.map_node = [this](std::string_view) { return encode_inventory(); }});
+  context.twin.register_history_function(
+      kAvailabilityFunction,
+      {.map_node = [this](std::string_view) { return encode_availability(); }});
   Messenger& messenger = context.twin.get_messenger();
   messenger.register_receiver<pb::RunMessage>(
       [this](Peer sender, pb::RunMessage& message) {
@@ -204,13 +207,15 @@ void RunHost::handle_link_failure(NodeIndex peer) {
 
 void RunHost::tick() {
   const Time now = context_.get_monotonic_time();
+  availability_meter_.record_times(
+      now, context_.twin.get_messenger().get_tasks().get_observed_time());
   for (auto entry = runs_.begin(); entry != runs_.end();) {
     Run& run = *(entry++)->second;
     if (now >= run.lease_end_time) {
       abort_run(run.id);
       continue;
     }
-    if (run.original_id) follow_original_run(run);
+    if (run.original_id && !run.has_outcome()) follow_original_run(run);
     if (run.is_recoverable() && now < run.last_poll_time + kOrphanDuration &&
         run.lease_end_time - now < kLeaseDuration * 2 / 3)
       renew_lease(run);
@@ -229,11 +234,20 @@ std::string RunHost::encode_inventory() const {
   for (const ResultCache::Entry& entry : results_.get_entries())
     inventory.add_result_keys(entry.key);
   for (const auto& [id, run] : runs_) {
-    if (run->is_recoverable())
-      (*inventory.mutable_run_progress())[run->specification.result_key()] =
-          run->get_progress();
+    if (!run->is_recoverable()) continue;
+    pb::NodeInventory::Run& entry = *inventory.add_runs();
+    entry.set_result_key(run->specification.result_key());
+    *entry.mutable_nodes() = run->specification.nodes();
+    entry.set_progress(run->get_progress());
   }
   return inventory.SerializeAsString();
+}
+
+std::string RunHost::encode_availability() const {
+  pb::NodeAvailability report;
+  report.set_node(context_.twin.get_node_index());
+  report.set_availability(availability_meter_.get_availability());
+  return report.SerializeAsString();
 }
 
 // A run that exceeds the budget alone fails its scenario. Of several that have
@@ -369,6 +383,9 @@ bool RunHost::recover_result(Run& run) {
 
 void RunHost::follow_original_run(Run& run) {
   const auto entry = runs_.find(*run.original_id);
+  if (entry != runs_.end() && entry->second->status.has_failure()) {
+    return record_failure(run, entry->second->status.failure());
+  }
   if (entry == runs_.end() || !entry->second->is_active()) {
     if (!recover_result(run)) load_model(run);
     return;

@@ -8,7 +8,9 @@
 #include <utility>
 #include <vector>
 
+#include "rpc/message_codec.h"
 #include "scenario/context.h"
+#include "scenario/run/availability_meter.h"
 #include "scenario/run/baseline_cache.h"
 #include "scenario/run/fork_cache.h"
 #include "scenario/run/result_cache.h"
@@ -24,6 +26,20 @@ inline constexpr Duration kRunPollInterval = 250 * kMillisecond;
 
 // A query function that returns each node's pb::NodeInventory.
 inline constexpr char kInventoryFunction[] = "scenario.inventory";
+// The same for pb::NodeAvailability.
+inline constexpr char kAvailabilityFunction[] = "scenario.availability";
+
+// Returns the results of such a query, from the nodes that have answered.
+template <typename Message>
+std::vector<Message> parse_node_results(const HistoryResult& results) {
+  std::vector<Message> messages;
+  for (const std::vector<std::string>& values : results) {
+    for (const std::string& value : values) {
+      if (!value.empty()) messages.push_back(parse_message<Message>(value));
+    }
+  }
+  return messages;
+}
 
 // Executes this node's workers. A run exists only while its scheduler polls
 // worker 0, which passes the lease down the run's tree, and a little longer if
@@ -60,6 +76,7 @@ class RunHost {
   std::unique_ptr<RunDriver> start_driver(Run& run);
   BaselineOptions select_baseline_options(Run& run);
   std::string encode_inventory() const;
+  std::string encode_availability() const;
   void stop_oversized_runs();
   void limit_memory();
   void pace_background_runs();
@@ -87,6 +104,7 @@ class RunHost {
   BaselineCache baselines_;
   ForkCache forks_{context_};
   ResultCache results_;
+  AvailabilityMeter availability_meter_;
   Time background_slice_time_ = 0;
   std::map<std::uint64_t, std::unique_ptr<Run>> runs_;
 };

@@ -74,6 +74,7 @@ void Calibrator::detect_load_change() {
 
 std::vector<NodeIndex> Calibrator::tick() {
   detect_load_change();
+  context_.run_costs.discard_outliers(context_.get_monotonic_time());
   if (run_ != nullptr) poll_run();
   return {};
 }
@@ -88,11 +89,11 @@ void Calibrator::poll_run() {
         "calibrated what-ifs: workers={} events={} rounds={} duration={}",
         profile.workers_size(), profile.event_count(), profile.round_count(),
         format_duration(profile.duration() / kMillisecond * kMillisecond));
-    context_.run_costs.record_run(profile, now);
+    context_.run_costs.record_calibration(profile, now);
   } else if (status.has_failure() || !scenarios_.is_empty()) {
     max_worker_count_ = run_->get_nodes().size();
     next_start_time_ = now + kFirstPassDelay;
-  } else if (run_->get_age() > kCalibrationTimeout && status.progress() > 0 &&
+  } else if (run_->get_advancing_duration() > kCalibrationTimeout &&
              status.progress() < 0.5) {
     record_timeout();
   } else {
@@ -114,10 +115,10 @@ void Calibrator::record_timeout() {
   profile.set_event_count(static_cast<std::uint64_t>(
       event_count_per_object *
       static_cast<double>(context_.definition->objects.size())));
-  profile.set_duration(run_->get_age());
+  profile.set_duration(run_->get_advancing_duration());
   if (profile.workers_size() == 1)
     profile.mutable_workers(0)->set_busy_duration(profile.duration());
-  context_.run_costs.record_run(profile, context_.get_monotonic_time());
+  context_.run_costs.record_calibration(profile, context_.get_monotonic_time());
 }
 
 bool Calibrator::needs_dispatch() const {

@@ -85,14 +85,11 @@ absl::StatusOr<WorkerRange> NodePool::get_worker_range(
                                 sizing_.memory_budget_bytes / 2) {
     ++minimum;
   }
-  std::vector<double> slowdowns;
-  slowdowns.reserve(loads_.size());
-  for (const auto& [node, load] : loads_) {
-    if (!load.is_spared) slowdowns.push_back(load.slowdown);
-  }
-  std::ranges::sort(slowdowns);
-  slowdowns.resize(std::clamp(max_group_regular_count_, minimum, limit), 1);
-  return WorkerRange{minimum, choose_worker_count(slowdowns, minimum)};
+  NodePool idle_pool = *this;
+  for (auto& [node, load] : idle_pool.loads_) load.run_count = 0;
+  return WorkerRange{
+      minimum, idle_pool.choose_worker_count(
+                   idle_pool.select_nodes(limit, 0, Sharing::kNever), minimum)};
 }
 
 std::vector<NodeIndex> NodePool::select_idle_nodes(
@@ -118,7 +115,7 @@ std::vector<NodeIndex> NodePool::list_idle_nodes() const {
       nodes.push_back(node);
     }
   }
-  sort_fastest_first(nodes);
+  sort_fastest_first(nodes, 1);
   return nodes;
 }
 
@@ -136,17 +133,14 @@ std::vector<NodeIndex> NodePool::allocate_nodes(WorkerRange range,
     nodes = select_nodes(count, worker_bytes, sharing, uses_spared_nodes);
   }
   if (nodes.size() < least_count) return {};
-  std::vector<double> slowdowns(nodes.size());
-  std::ranges::transform(nodes, slowdowns.begin(),
-                         std::bind_front(&NodePool::estimate_slowdown, this));
   // Few workers can be slower than one, although many are faster.
   const bool fits_one_node = loads_.at(nodes.front()).memory_bytes +
                                  sizing_.estimate_worker_bytes(1) <=
                              sizing_.memory_budget_bytes;
   nodes.resize(range.minimum == 1 && fits_one_node &&
-                       choose_worker_count(slowdowns, 1) == 1
+                       choose_worker_count(nodes, 1) == 1
                    ? 1
-                   : choose_worker_count(slowdowns, least_count));
+                   : choose_worker_count(nodes, least_count));
   std::ranges::sort(nodes);
   add_run(nodes, /*is_long=*/false);
   return nodes;
@@ -174,16 +168,25 @@ std::vector<NodeIndex> NodePool::select_nodes(std::size_t count,
   for (auto& [group, candidates] : groups) {
     if (candidates.size() > nodes.size()) nodes = std::move(candidates);
   }
-  sort_fastest_first(nodes);
+  sort_fastest_first(nodes, std::min(count, nodes.size()));
   nodes.resize(std::min(count, nodes.size()));
   return nodes;
 }
 
-void NodePool::sort_fastest_first(std::vector<NodeIndex>& nodes) const {
+// A slow node loses its own part of the work, and a stall that of all workers.
+void NodePool::sort_fastest_first(std::vector<NodeIndex>& nodes,
+                                  std::size_t worker_count) const {
+  std::vector<std::pair<double, NodeIndex>> keys;
+  keys.reserve(nodes.size());
   // Ties go to the highest index, because the control nodes have the lowest.
-  std::ranges::sort(nodes, {}, [this](NodeIndex node) {
-    return std::pair(estimate_slowdown(node), ~node);
-  });
+  for (const NodeIndex node : nodes) {
+    keys.emplace_back(std::pow(costs_.get_availability(node), worker_count) /
+                          estimate_slowdown(node),
+                      node);
+  }
+  std::ranges::sort(keys, std::greater());
+  std::ranges::transform(keys, nodes.begin(),
+                         [](const auto& key) { return key.second; });
 }
 
 double NodePool::estimate_slowdown(NodeIndex node) const {
@@ -193,17 +196,22 @@ double NodePool::estimate_slowdown(NodeIndex node) const {
                            static_cast<double>(sizing_.thread_count));
 }
 
-std::size_t NodePool::choose_worker_count(std::span<const double> slowdowns,
+std::size_t NodePool::choose_worker_count(std::span<const NodeIndex> nodes,
                                           std::size_t minimum) const {
   // Twice the workers must save 3% of the time, since the next request may need
   // them.
   constexpr double kWorkerCostExponent = 0.05;
   std::size_t best_count = minimum;
   double best_duration = INFINITY;
-  for (std::size_t count = minimum; count <= slowdowns.size(); ++count) {
-    const double duration =
-        costs_.estimate_event_duration(slowdowns.first(count)) *
-        std::pow(count, kWorkerCostExponent);
+  std::vector<double> slowdowns;
+  double availability = 1;
+  for (const NodeIndex node : nodes) {
+    slowdowns.push_back(estimate_slowdown(node));
+    availability *= costs_.get_availability(node);
+    const std::size_t count = slowdowns.size();
+    if (count < minimum) continue;
+    const double duration = costs_.estimate_event_duration(slowdowns) /
+                            availability * std::pow(count, kWorkerCostExponent);
     if (duration < best_duration) {
       best_count = count;
       best_duration = duration;

@@ -97,10 +97,12 @@ class NodePool {
                                       std::size_t worker_bytes, Sharing sharing,
                                       bool uses_spared_nodes = false) const;
 
-  void sort_fastest_first(std::vector<NodeIndex>& nodes) const;
+  // For a run on `worker_count` nodes.
+  void sort_fastest_first(std::vector<NodeIndex>& nodes,
+                          std::size_t worker_count) const;
   double estimate_slowdown(NodeIndex node) const;
-  // Returns how many nodes with the increasing `slowdowns` a run should use.
-  std::size_t choose_worker_count(std::span<const double> slowdowns,
+  // Returns how many of `nodes`, which are the fastest first, a run should use.
+  std::size_t choose_worker_count(std::span<const NodeIndex> nodes,
                                   std::size_t minimum) const;
 
   RunSizing sizing_;

@@ -5,6 +5,7 @@
 
 #include "scenario/membership.h"
 #include "scenario/request.h"
+#include "scenario/run/availability_meter.h"
 #include "scenario/scheduler/lp_assignment.h"
 #include "scenario/scheduler/node_speeds.h"
 
@@ -40,10 +41,10 @@ class NodePoolTest : public testing::Test {
             spared_nodes};
   }
 
-  // Records a run in which each of the nodes from 0 on is busy for
-  // `busy_duration`.
-  void record_run(NodeIndex worker_count, Duration busy_duration,
-                  Duration duration) {
+  // Each of the nodes from 0 on is busy for `busy_duration`.
+  static pb::RunProfile create_profile(NodeIndex worker_count,
+                                       Duration busy_duration,
+                                       Duration duration) {
     pb::RunProfile profile;
     profile.set_event_count(kRunEventCount);
     profile.set_duration(duration);
@@ -51,7 +52,13 @@ class NodePoolTest : public testing::Test {
       profile.add_workers()->set_node(node);
       profile.mutable_workers()->rbegin()->set_busy_duration(busy_duration);
     }
-    costs_->record_run(profile, 0);
+    return profile;
+  }
+
+  void record_run(NodeIndex worker_count, Duration busy_duration,
+                  Duration duration) {
+    costs_->record_run(create_profile(worker_count, busy_duration, duration),
+                       0);
   }
 
   std::optional<RunCostModel> costs_;
@@ -95,6 +102,54 @@ TEST_F(NodePoolTest, UsesWorkerCountThatWasFastest) {
   EXPECT_GE(pool.get_worker_range({})->maximum, 60);
   record_run(64, kSecond / 2, 20 * kSecond);
   EXPECT_THAT(allocate_run(pool, 64), SizeIs(testing::AnyOf(15, 16)));
+}
+
+TEST_F(NodePoolTest, RetriesManyWorkersAfterADisturbedRun) {
+  NodePool pool = create_pool(64, 60'000);
+  record_run(64, kSecond, 90 * kSecond);
+  costs_->discard_outliers(10 * kSecond);
+  ASSERT_EQ(pool.get_worker_range({})->maximum, 1);
+
+  costs_->discard_outliers(30 * kSecond);
+
+  EXPECT_GE(pool.get_worker_range({})->maximum, 30);
+}
+
+TEST_F(NodePoolTest, KeepsACalibrationThatPrefersOneNode) {
+  NodePool pool = create_pool(64, 60'000);
+  costs_->record_calibration(create_profile(64, kSecond, 90 * kSecond), 0);
+  record_run(64, kSecond, 900 * kSecond);
+
+  costs_->discard_outliers(kHour);
+
+  EXPECT_EQ(pool.get_worker_range({})->maximum, 1);
+}
+
+TEST_F(NodePoolTest, SkipsNodesThatStall) {
+  NodePool pool = create_pool(64, 60'000);
+  for (NodeIndex node = 60; node < 64; ++node)
+    costs_->set_availability(node, 0.9);
+
+  EXPECT_THAT(
+      allocate_run(pool, 64),
+      testing::AllOf(SizeIs(testing::Ge(30)), testing::Each(testing::Lt(60))));
+}
+
+TEST_F(NodePoolTest, StallsDoNotRaiseTheCostOfAWorkerCount) {
+  NodePool pool = create_pool(64, 60'000);
+  costs_->set_availability(0, 0.1);
+  record_run(64, kSecond, 30 * kSecond);
+
+  EXPECT_THAT(allocate_run(pool, 64), SizeIs(testing::Ge(30)));
+}
+
+TEST(AvailabilityMeterTest, StallLowersTheAvailabilityForAWhile) {
+  AvailabilityMeter meter;
+  meter.record_times(100 * kSecond, 0);
+  meter.record_times(115 * kSecond, 0);
+  EXPECT_DOUBLE_EQ(meter.get_availability(), 0.5);
+  meter.record_times(130 * kSecond, 15 * kSecond);
+  EXPECT_DOUBLE_EQ(meter.get_availability(), 0.75);
 }
 
 TEST_F(NodePoolTest, UsesOneNodeIfFairShareIsTooSmallToGain) {

@@ -18,6 +18,9 @@ constexpr double kLpSampleWeight = 0.5;
 constexpr double kObjectCountWeight = 0.2;
 // A slower node delays each exchange too, however few LPs it has.
 constexpr double kMaxHarmlessSlowdown = 1.3;
+// See discard_outliers.
+constexpr double kMinOutlierRatio = 2;
+constexpr Duration kOutlierLifetime = 20 * kSecond;
 
 // These apply until a run is measured. They are those of a tightly coupled
 // plant on separate machines; the wait is shared by all objects.
@@ -72,15 +75,17 @@ void RunCostModel::record_run(const pb::RunProfile& profile, Time now) {
                         .time = now,
                         .event_count = event_count};
   std::vector<double> slowdowns;
-  Duration wait_duration = profile.duration();
+  auto running_duration = static_cast<double>(profile.duration());
+  double mean_busy_duration = 0;
   for (const pb::RunProfile::Worker& worker : profile.workers()) {
     slowdowns.push_back(get_slowdown(worker.node(), now));
-    sample.work_duration += static_cast<double>(worker.busy_duration()) /
-                            slowdowns.back() / event_count;
-    wait_duration -= std::min(worker.busy_duration(), profile.duration()) /
-                     profile.workers_size();
+    const auto busy_duration = static_cast<double>(worker.busy_duration());
+    sample.work_duration += busy_duration / slowdowns.back() / event_count;
+    mean_busy_duration += busy_duration / profile.workers_size();
+    running_duration *= get_availability(worker.node());
   }
-  sample.wait_duration = static_cast<double>(wait_duration) / event_count /
+  sample.wait_duration = std::max(running_duration - mean_busy_duration, 0.0) /
+                         event_count /
                          std::max(exchange_costs_.at(slowdowns.size()), 1.0) /
                          get_wait_factor(slowdowns);
   Measurement& measurement =
@@ -90,10 +95,35 @@ void RunCostModel::record_run(const pb::RunProfile& profile, Time now) {
       sample, event_count / (event_count + measurement.event_count));
 }
 
+void RunCostModel::record_calibration(const pb::RunProfile& profile, Time now) {
+  record_run(profile, now);
+  const auto entry =
+      measurements_.find(std::lround(std::log2(profile.workers_size())));
+  if (entry != measurements_.end()) calibrations_[entry->first] = entry->second;
+}
+
+void RunCostModel::discard_outliers(Time now) {
+  std::erase_if(measurements_, [&](const auto& entry) {
+    const Measurement& measurement = entry.second;
+    if (entry.first == 0 || measurement.time > now - kOutlierLifetime)
+      return false;
+    const std::vector<double> slowdowns(
+        std::lround(std::exp2(measurement.octave)), 1);
+    return estimate_event_duration(measurement, slowdowns) >
+           kMinOutlierRatio *
+               estimate_event_duration(
+                   estimate_measurement(calibrations_, measurement.octave),
+                   slowdowns);
+  });
+  measurements_.insert(calibrations_.begin(), calibrations_.end());
+}
+
 void RunCostModel::expire_measurements() {
-  for (auto& [rounded_octave, measurement] : measurements_) {
-    measurement.time = kMinTime;
-    measurement.event_count = 0;
+  for (Measurements* const measurements : {&measurements_, &calibrations_}) {
+    for (auto& [rounded_octave, measurement] : *measurements) {
+      measurement.time = kMinTime;
+      measurement.event_count = 0;
+    }
   }
 }
 
@@ -110,14 +140,14 @@ void RunCostModel::record_lp_costs(const pb::RunProfile& profile) {
 }
 
 RunCostModel::Measurement RunCostModel::estimate_measurement(
-    double octave) const {
+    const Measurements& measurements, double octave) const {
   if (octave == 0) {
-    return measurements_.contains(0)
-               ? measurements_.at(0)
+    return measurements.contains(0)
+               ? measurements.at(0)
                : Measurement{.work_duration = kAssumedSequentialDuration};
   }
   const Measurement* lower = nullptr;
-  for (const auto& [rounded_octave, upper] : measurements_) {
+  for (const auto& [rounded_octave, upper] : measurements) {
     if (rounded_octave == 0) continue;
     if (upper.octave >= octave) {
       if (lower == nullptr) return upper;
@@ -133,8 +163,13 @@ RunCostModel::Measurement RunCostModel::estimate_measurement(
 
 double RunCostModel::estimate_event_duration(
     std::span<const double> slowdowns) const {
-  const double octave = std::log2(slowdowns.size());
-  const Measurement measurement = estimate_measurement(octave);
+  return estimate_event_duration(
+      estimate_measurement(measurements_, std::log2(slowdowns.size())),
+      slowdowns);
+}
+
+double RunCostModel::estimate_event_duration(
+    const Measurement& measurement, std::span<const double> slowdowns) const {
   double total_speed = 0;
   for (const double slowdown : slowdowns) total_speed += 1 / slowdown;
   // The slowest worker has at least one LP.
@@ -144,6 +179,11 @@ double RunCostModel::estimate_event_duration(
   return measurement.work_duration * work_share +
          measurement.wait_duration * exchange_costs_.at(slowdowns.size()) *
              get_wait_factor(slowdowns);
+}
+
+double RunCostModel::get_availability(NodeIndex node) const {
+  const auto entry = availabilities_.find(node);
+  return entry == availabilities_.end() ? 1 : entry->second;
 }
 
 Time RunCostModel::get_measurement_time(std::size_t worker_count) const {

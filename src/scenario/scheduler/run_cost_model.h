@@ -22,6 +22,14 @@ class RunCostModel {
 
   void record_run(const pb::RunProfile& profile, Time now);
 
+  // The same for a run on idle nodes, to which discard_outliers returns.
+  void record_calibration(const pb::RunProfile& profile, Time now);
+
+  // Discards each measurement of several workers that is far above the
+  // calibrated or assumed one, unless a run has recently confirmed it. One
+  // disturbed run would otherwise keep all later ones on one node.
+  void discard_outliers(Time now);
+
   // Keeps the estimates, but lets the next run of each size replace them.
   void expire_measurements();
 
@@ -39,6 +47,14 @@ class RunCostModel {
 
   double get_slowdown(NodeIndex node, Time now) const {
     return node_speeds_.get_slowdown(node, now);
+  }
+
+  // The share of the time in which `node` runs, as it last reported. A run
+  // advances only while all its nodes do, so estimate_event_duration is that of
+  // nodes without stalls.
+  double get_availability(NodeIndex node) const;
+  void set_availability(NodeIndex node, double availability) {
+    availabilities_[node] = availability;
   }
 
   // Sets the nodes of `specification`, and divides the LPs among them by their
@@ -64,19 +80,27 @@ class RunCostModel {
     double event_count = 0;
   };
 
-  Measurement estimate_measurement(double octave) const;
+  // By the rounded octave.
+  using Measurements = std::map<long, Measurement>;
+
+  Measurement estimate_measurement(const Measurements& measurements,
+                                   double octave) const;
+  double estimate_event_duration(const Measurement& measurement,
+                                 std::span<const double> slowdowns) const;
   void record_lp_costs(const pb::RunProfile& profile);
 
   const double object_count_;
   // By worker count.
   std::vector<double> exchange_costs_ = {0};
   NodeSpeeds node_speeds_;
+  std::map<NodeIndex, double> availabilities_;
   bool has_regrouped_runs_ = false;
   // Each LP's share of the objects and of the cost of a run.
   std::vector<double> lp_object_shares_;
   std::vector<double> lp_cost_shares_;
-  // Moving averages, by the rounded octave.
-  std::map<long, Measurement> measurements_;
+  // Moving averages, and their values after the last calibration of each.
+  Measurements measurements_;
+  Measurements calibrations_;
 };
 
 }  // namespace twinwarp

@@ -12,6 +12,7 @@ constexpr Duration kDispatchInterval = 100 * kMillisecond;
 }  // namespace
 
 void RunDispatcher::tick_producers() {
+  availability_monitor_.tick();
   for (RunProducer* const producer : producers_) {
     for (const NodeIndex node : producer->tick())
       pool_builder_.suspect_node(node);

@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "scenario/scheduler/availability_monitor.h"
 #include "scenario/scheduler/pool_builder.h"
 
 namespace twinwarp {
@@ -22,6 +23,7 @@ class RunDispatcher {
  private:
   ScenarioContext& context_;
   std::vector<RunProducer*> producers_;
+  AvailabilityMonitor availability_monitor_{context_};
   PoolBuilder pool_builder_{context_, producers_};
   Time next_start_time_ = 0;
 };

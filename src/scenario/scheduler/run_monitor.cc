@@ -25,7 +25,6 @@ RunMonitor::RunMonitor(ScenarioContext& context,
       run_id_(context.generate_id()),
       stall_timeout_(stall_timeout),
       start_time_(context.get_monotonic_time()),
-      checked_epoch_(context.twin.get_configuration().epoch()),
       last_progress_time_(start_time_) {
   for (const NodeIndex node : nodes_) {
     incarnations_.push_back(
@@ -46,7 +45,9 @@ RunMonitor::RunMonitor(ScenarioContext& context,
 }
 
 RunMonitor::~RunMonitor() {
-  spdlog::debug(
+  spdlog::log(
+      nodes_.size() > 1 && !specification_.has_query() ? spdlog::level::info
+                                                       : spdlog::level::debug,
       "run ended: id={} seed={} node={} workers={} differential={} copied={} "
       "progress={:.2f} start_ms={} total_ms={}",
       specification_.request().id(), specification_.request().seed(),
@@ -108,7 +109,9 @@ void RunMonitor::handle_status(absl::StatusOr<pb::RunStatus> status) {
   }
   if (status_.has_failure() || status_.has_result()) return;
   if (status->progress() > status_.progress()) {
-    last_progress_time_ = context_.get_monotonic_time();
+    const Time now = context_.get_monotonic_time();
+    advancing_duration_ += std::min(
+        now - std::exchange(last_progress_time_, now), kRunPollInterval);
     if (first_progress_ == 0) {
       first_progress_ = status->progress();
       first_progress_time_ = last_progress_time_;
@@ -125,7 +128,9 @@ void RunMonitor::check_members() {
   }
   for (std::size_t worker = 0; worker < nodes_.size(); ++worker) {
     const NodeIndex node = nodes_[worker];
-    if (get_active_incarnation(configuration, node) != incarnations_[worker]) {
+    // A recovered run may have lost a node before this attempt began.
+    if (incarnations_[worker] == 0 ||
+        get_active_incarnation(configuration, node) != incarnations_[worker]) {
       fail_attempt(fmt::format("node {} left the cluster or restarted", node),
                    node);
     }

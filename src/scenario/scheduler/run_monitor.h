@@ -38,6 +38,10 @@ class RunMonitor {
     return context_.get_monotonic_time() - start_time_;
   }
 
+  // The time between polls that showed progress, so without the start and
+  // without long stalls.
+  Duration get_advancing_duration() const { return advancing_duration_; }
+
   // Extrapolates the progress, or a stall of a run on one node, once that has
   // lasted a second.
   std::optional<Duration> estimate_remaining_duration() const;
@@ -64,11 +68,12 @@ class RunMonitor {
   const Time start_time_;
   // The configuration's incarnation of each node, at the start.
   std::vector<std::uint64_t> incarnations_;
-  std::uint64_t checked_epoch_;
+  std::uint64_t checked_epoch_ = 0;
   Time last_progress_time_;
   // The first progress above 0, which follows the loading of the start state.
   double first_progress_ = 0;
   Time first_progress_time_ = 0;
+  Duration advancing_duration_ = 0;
   bool is_polling_ = false;
   pb::RunStatus status_;
   Lifetime lifetime_;

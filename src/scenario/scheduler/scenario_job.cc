@@ -125,7 +125,7 @@ void ScenarioJob::fetch_cached_results() {
     if (pending_runs_.contains(index) && is_in_window(index)) {
       pb::RunSpecification specification = specify_run(get_request(), index);
       specification.set_recovers_result(true);
-      launch_run(index, {location.node}, std::move(specification));
+      launch_run(index, location.nodes, std::move(specification));
     }
     if (!location.is_running && runs_.contains(index)) ++fetch_count;
   }

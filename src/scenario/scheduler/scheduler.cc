@@ -67,7 +67,8 @@ void Scheduler::tick() {
     save_progress(entry);
     if (entry.job->is_finished()) write_final_record(id, entry);
   }
-  dispatcher_.start_runs();
+  // Before the first adoptions, the pool lacks the previous scheduler's runs.
+  if (next_adoption_time_ != 0) dispatcher_.start_runs();
 }
 
 absl::Status Scheduler::prepare_request() {
