@@ -8,9 +8,10 @@ import contextlib
 import dataclasses
 import json
 import random
-import re
+import shlex
 import sys
 import time
+import uuid
 from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any, Optional
@@ -18,17 +19,19 @@ from typing import Any, Optional
 from commit_sampler import CommitSampler
 from harness.client import MILLISECOND, SECOND, Client, Endpoints, get_time
 from harness.deployment import add_deployment_options, open_deployment
-from harness.feed import run_feed
 from percentiles import compute_percentiles
+from sharded_feed import run_sharded_feed
 
 CASES = ("single", "burst", "cold", "replicated", "shift-change", "precise")
 # The interval between polls is this share of the wait so far, or the minimum.
 POLL_INTERVAL_SHARE = 0.03
 MIN_POLL_INTERVAL_SECONDS = 0.05
+# Then the next node is tried, as while a node is cut off.
+REQUEST_TIMEOUT_SECONDS = 10
 SHIFT_CHANGE_SECONDS = 30
 # At a shift change, one in this many planners stops an area.
 AREA_STOP_STRIDE = 5
-THREAD_SECONDS_PATTERN = re.compile(r'_thread_seconds_total\{state="(\w+)"\} (\S+)')
+THREAD_STATES = ("running", "preempted", "paused")
 
 
 def parse_options() -> argparse.Namespace:
@@ -37,6 +40,8 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument(
         "--rate", type=int, default=30000, help="readings/s; 0 starts no feed"
     )
+    parser.add_argument("--shards", type=int, default=1, help="feed processes")
+    parser.add_argument("--feed-options", default="", help="for `twinwarp feed`")
     parser.add_argument("--horizon", default="8h")
     parser.add_argument("--cases", nargs="+", choices=CASES, default=CASES)
     parser.add_argument(
@@ -71,12 +76,14 @@ class TimedScenario:
 
 def time_scenario(client: Client, request: dict[str, Any]) -> TimedScenario:
     start_time = get_time()
-    reply = client.send_until_decided("POST", "/v1/scenarios", request)
+    path = f"/v1/scenarios?request_id={uuid.uuid4()}"
+    reply = client.send_until_decided("POST", path, request, REQUEST_TIMEOUT_SECONDS)
     if reply.status != 202:
         raise RuntimeError(f"status={reply.status} {reply.body.decode()}")
     first_interval_seconds: Optional[float] = None
     while True:
-        document = client.get_json(f"/v1/scenarios/{reply.json['id']}")
+        path = f"/v1/scenarios/{reply.json['id']}"
+        document = client.get_json(path, REQUEST_TIMEOUT_SECONDS)
         seconds = round((get_time() - start_time) / SECOND, 2)
         has_interval = (document["result"] or {}).get("replication_count", 0) > 1
         if has_interval and first_interval_seconds is None:
@@ -209,20 +216,39 @@ def describe_replicated(scenarios: list[TimedScenario]) -> dict[str, Any]:
     }
 
 
-def read_thread_seconds(client: Client) -> dict[str, float]:
-    """Returns the time of all nodes' what-if threads in each state."""
-    seconds: dict[str, float] = defaultdict(float)
-    for client.node in range(len(client.urls)):
-        text = client.get_body("/metrics").decode()
-        for state, value in THREAD_SECONDS_PATTERN.findall(text):
-            seconds[state] += float(value)
-    return seconds
+def read_metrics(endpoints: Endpoints) -> list[dict[str, float]]:
+    with ThreadPoolExecutor(16) as executor:
+        nodes = range(len(endpoints.urls))
+        return list(executor.map(lambda x: Client(endpoints).get_metrics(x), nodes))
+
+
+def sum_thread_seconds(
+    before: list[dict[str, float]], after: list[dict[str, float]], state: str
+) -> int:
+    """Sums over the nodes. One that was down or has restarted counts too little."""
+    name = f'twinwarp_scenario_thread_seconds_total{{state="{state}"}}'
+    return round(sum(max(y[name] - x[name], 0) for x, y in zip(before, after) if x))
+
+
+def summarize_cases(reports: list[dict[str, Any]]) -> dict[str, float]:
+    """Returns the worst value of each target, in seconds."""
+    values: dict[str, list[float]] = defaultdict(list)
+    for report in reports:
+        if report["case"] == "single":
+            waits = (round(seconds * SECOND) for seconds in report["seconds"])
+            values["single_p95"].append(compute_percentiles(waits, SECOND)["p95"])
+        elif report["case"] == "precise":
+            values["within_precision"] += report["seconds"]
+        elif report["case"] == "shift-change":
+            values["first_interval"] += report["first_interval_seconds"]
+            values["all_replications"] += report["seconds"]
+            values["shift_change_cpu"].append(report["thread_seconds"]["running"])
+    return {name: max(seconds) for name, seconds in values.items()}
 
 
 def measure_cases(endpoints: Endpoints, options: argparse.Namespace) -> dict[str, Any]:
     benchmark = WhatIfBenchmark(endpoints, options)
     reports = []
-    client = Client(endpoints)
     with CommitSampler(endpoints) as sampler:
 
         def describe_lag(start: int, end: int) -> dict[str, float]:
@@ -232,26 +258,36 @@ def measure_cases(endpoints: Endpoints, options: argparse.Namespace) -> dict[str
             pause_start = get_time()
             time.sleep(options.pause)
             pause_end = get_time()
-            start_seconds = read_thread_seconds(client)
+            start_metrics = read_metrics(endpoints)
             start = get_time()
             report = {"case": case}
             report |= getattr(benchmark, "measure_" + case.replace("-", "_"))()
             report["commit_lag_ms"] = describe_lag(start, get_time())
             report["pause_commit_lag_ms"] = describe_lag(pause_start, pause_end)
+            end_metrics = read_metrics(endpoints)
             report["thread_seconds"] = {
-                state: round(seconds - start_seconds[state])
-                for state, seconds in read_thread_seconds(client).items()
+                state: sum_thread_seconds(start_metrics, end_metrics, state)
+                for state in THREAD_STATES
             }
             print(json.dumps(report), file=sys.stderr, flush=True)
             reports.append(report)
-    return {"cases": reports, "is_correct": benchmark.check_results()}
+    return {
+        "cases": reports,
+        "summary": summarize_cases(reports),
+        "is_correct": benchmark.check_results(),
+    }
 
 
 def main() -> None:
     options = parse_options()
     with open_deployment(options) as deployment, contextlib.ExitStack() as stack:
         if options.rate:
-            stack.enter_context(run_feed(deployment.endpoints, options.rate))
+            feed_options = shlex.split(options.feed_options)
+            stack.enter_context(
+                run_sharded_feed(
+                    deployment.endpoints, options.rate, options.shards, *feed_options
+                )
+            )
         report = measure_cases(deployment.endpoints, options)
     print(json.dumps(report))
     sys.exit(0 if report["is_correct"] else 1)
