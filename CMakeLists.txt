@@ -18,7 +18,7 @@ add_subdirectory(web)
 foreach(layer
     base kernel phold plant storage transport rpc history model flow cluster
     consensus placement membership clock sources commit control
-    replication ingest query twin late_archive scenario
+    replication ingest query twin late_archive table scenario
     client formats plant_import connectors loadgen
     http api node scripted simulator cli)
   add_subdirectory(src/${layer})

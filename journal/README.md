@@ -42,6 +42,7 @@ describes the code of its time. The [docs](../docs) describe the present.
 - [Backup and restore](backup.md)
 - [A backup from the disks of stopped nodes](offline-backup.md)
 - [Renewing certificates, and what an ingest token may read](credential-renewal.md)
+- [Tokens on all nodes, and the audit log](tokens-and-audit-log.md)
 - [Drains and joins](planned-moves.md)
 - [The cheap epoch](cheap-epoch.md)
 - [Repair as a bulk path](repair.md)
@@ -150,6 +151,7 @@ describes the code of its time. The [docs](../docs) describe the present.
 - [InfluxDB line protocol](line-protocol.md)
 - [Which series of line protocol a sensor belongs to](series-claims.md)
 - [The identity of a reading of line protocol](line-protocol-identity.md)
+- [The OPC UA bridge](opcua-bridge.md)
 - [The MQTT bridge](mqtt-bridge.md)
 - [Deaths, redeliveries and denied messages in the bridge](mqtt-deaths-and-redeliveries.md)
 - [The bridge waits for overdue publishers](mqtt-publisher-holds.md)

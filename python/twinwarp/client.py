@@ -1,7 +1,9 @@
 """Queries and scenarios."""
 
 import contextlib
+import hashlib
 import json
+import secrets
 import time
 import uuid
 import warnings
@@ -27,6 +29,8 @@ from twinwarp.transport import Routing, Transport, create_api_error
 
 # A node decides a request, or answers 503, within 3 s.
 _ATTEMPT_TIMEOUT_SECONDS = 5.0
+# A revocation waits 20 s for a node that does not respond.
+_REVOCATION_TIMEOUT_SECONDS = 30.0
 _POLL_INTERVAL_SECONDS = 0.05
 
 
@@ -343,6 +347,33 @@ class Client:
     def close_source(self, source: str) -> None:
         """Stops `source` from holding the commit point."""
         self._request_json("DELETE", _build_target("sources", source))
+
+    def add_token(self, name: str, role: str, areas: Sequence[str] = ()) -> str:
+        """Returns the new token. The cluster stores only its hash."""
+        token = secrets.token_hex(32)
+        fields = {"role": role, "sha256": hashlib.sha256(token.encode()).hexdigest()}
+        body = fields | ({"areas": areas} if areas else {})
+        self._request_json("PUT", _build_target("tokens", name), body)
+        return token
+
+    def revoke_token(self, name: str) -> None:
+        """Afterwards no node accepts the token for a modifying request."""
+        self.transport.send_until_decided(
+            "DELETE",
+            _build_target("tokens", name),
+            timeout=self.timeout + _REVOCATION_TIMEOUT_SECONDS,
+            attempt_timeout=_REVOCATION_TIMEOUT_SECONDS,
+        )
+
+    def list_tokens(self) -> list[dict[str, Any]]:
+        return self._request_json("GET", "/v1/tokens")["tokens"]
+
+    def iterate_audit_log(
+        self, start: Optional[Instant] = None, end: Optional[Instant] = None
+    ) -> Iterator[dict[str, Any]]:
+        """Yields the modifying requests with start < time <= end, in order."""
+        target = _build_target("audit", from_=start, to=end)
+        return _iterate_json_lines(self._open_stream(target, self.timeout))
 
     def _request_json(self, method: str, target: str, body: Any = None) -> Any:
         response = self.transport.send_until_decided(

@@ -7,6 +7,7 @@ twinwarp_add_layer(api DEPENDS
   twinwarp_late_archive
   twinwarp_plant
   twinwarp_scenario
+  twinwarp_table
   twinwarp_twin
 )
 

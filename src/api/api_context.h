@@ -17,6 +17,7 @@
 
 namespace twinwarp {
 
+class AccessService;
 class PendingChanges;
 
 // What the routes of one TwinService share. Handlers and their callbacks may
@@ -39,6 +40,7 @@ struct ApiContext {
   WorkerPool& scenario_workers;
   QueryWorker& query_worker;
   ReadingAdmission& admission;
+  AccessService& access;
   std::vector<MetricSource> metric_sources;
   // Filled by register_snapshot_function.
   std::map<std::string, SnapshotFunction> snapshot_functions;

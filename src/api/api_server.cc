@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 #include <utility>
 
+#include "api/access/access_service.h"
 #include "api/ingest/readings_parser.h"
 #include "api/orders/inventory_routes.h"
 #include "api/request_guard.h"
@@ -26,8 +27,9 @@ constexpr std::size_t kWorkerThreadCount = 2;
 
 // Owns what an ApiContext refers to.
 struct Attachment {
-  Attachment(TwinService& service, boost::asio::io_context& io_context,
-             const Clock& clock, const TagMap& tag_map)
+  Attachment(TwinService& service, AccessService& access,
+             boost::asio::io_context& io_context, const Clock& clock,
+             const TagMap& tag_map)
       : workers(std::in_place, io_context, kWorkerThreadCount),
         ingest_workers(std::in_place, io_context, kWorkerThreadCount),
         scenario_workers(std::in_place, io_context, kWorkerThreadCount),
@@ -36,7 +38,9 @@ struct Attachment {
         admission(service, clock, *ingest_workers),
         context{service,       clock,           router,
                 *workers,      *ingest_workers, *scenario_workers,
-                *query_worker, admission} {
+                *query_worker, admission,       access} {
+    add_audit_routes(context);
+    add_token_routes(context);
     add_ingest_routes(context);
     add_change_routes(context);
     add_order_routes(context);
@@ -113,14 +117,23 @@ absl::Status create_detached_error() {
       "`twinwarp cluster init` or for its peers");
 }
 
-// Keeps a streamed response from using an Attachment after its destruction.
+absl::Status create_outdated_tokens_error() {
+  return absl::UnavailableError(
+      "this node has yet to copy the tokens of the control nodes");
+}
+
+// Ends a streamed response once its Attachment is destroyed or `token` revoked.
 void guard_chunk_source(HttpResponse& response,
-                        const std::weak_ptr<Attachment>& attachment) {
+                        const std::weak_ptr<Attachment>& weak_attachment,
+                        const SharedToken& token) {
   if (!response.chunk_source) return;
   response.chunk_source =
-      [attachment,
+      [weak_attachment, token,
        source = std::move(response.chunk_source)](Callback<std::string> done) {
-        if (attachment.expired()) return done(create_detached_error());
+        const auto attachment = weak_attachment.lock();
+        if (!attachment) return done(create_detached_error());
+        if (attachment->context.access.is_revoked(token))
+          return done(absl::UnauthenticatedError("the token has been revoked"));
         source(std::move(done));
       };
 }
@@ -162,10 +175,16 @@ class ApiServer::Implementation : public RequestDispatcher {
       HttpRequest& request) override {
     const Route* const route = find_route(request);
     std::optional<HttpResponse> refusal =
-        options.find_token_role
+        options.find_token
             ? check_token(request, route != nullptr ? route->role : Role::kAny,
-                          options.find_token_role)
+                          options.find_token)
             : check_same_origin(request);
+    // The token may be one that was added while this node was absent.
+    if (refusal && refusal->status == 401 &&
+        request.find_header("authorization") && is_ready() &&
+        !attachment->context.access.has_current_tokens()) {
+      refusal = create_error_response(create_outdated_tokens_error());
+    }
     if (!refusal && route == nullptr) refusal = refuse_unknown_route(request);
     if (!refusal)
       return RequestPolicy{route->max_body_bytes,
@@ -202,19 +221,19 @@ class ApiServer::Implementation : public RequestDispatcher {
          metrics = std::shared_ptr<RequestMetrics::RouteMetrics>(
              request_metrics_, &request_metrics_->get_route_metrics(
                                    route->method + ' ' + route->pattern)),
-         weak_attachment = std::weak_ptr(attachment),
+         weak_attachment = std::weak_ptr(attachment), token = request.token,
          deliver = std::move(deliver)](HttpResponse response) {
           metrics->record_response(response.status,
                                    clock.get_monotonic_time() - start_time);
-          guard_chunk_source(response, weak_attachment);
+          guard_chunk_source(response, weak_attachment, token);
           deliver(std::move(response));
         },
-        {request.is_cancelled});
+        {.is_cancelled = request.is_cancelled, .token = request.token});
     absl::Status status = check_query_parameters(request, *route);
     if (status.ok()) {
       status = attachment ? handle_guarded_request(attachment->context, *route,
                                                    request, responder)
-                          : route->handler(request, responder);
+                          : handle_detached_request(*route, request, responder);
     }
     if (!status.ok()) responder.send_error(status);
   }
@@ -241,6 +260,21 @@ class ApiServer::Implementation : public RequestDispatcher {
                         responder.send_response(create_response());
                         return absl::OkStatus();
                       }});
+  }
+
+  // Only the request that creates the cluster has an audit log when it ends.
+  absl::Status handle_detached_request(const Route& route, HttpRequest& request,
+                                       const Responder& responder) {
+    if (!route.is_audited()) return route.handler(request, responder);
+    auto record = lifetime_.guard_callback([this, request](int status) {
+      if (attachment)
+        attachment->context.access.record_request(request, status);
+    });
+    const Responder recording_responder =
+        responder.add_status_listener(std::move(record));
+    const absl::Status status = route.handler(request, recording_responder);
+    if (!status.ok()) recording_responder.send_error(status);
+    return absl::OkStatus();
   }
 
   const Route* find_route(HttpRequest& request) const {
@@ -283,6 +317,9 @@ class ApiServer::Implementation : public RequestDispatcher {
       return create_error_response(
           absl::UnavailableError("this node takes part in no activated epoch"));
     }
+    if (!attachment->context.access.has_current_tokens()) {
+      return create_error_response(create_outdated_tokens_error());
+    }
     const TwinService& service = attachment->context.service;
     const Duration lag =
         service.get_cluster_time().value_or(clock.get_wall_time()) -
@@ -316,6 +353,7 @@ class ApiServer::Implementation : public RequestDispatcher {
   // Shared with responders, which may outlive the server.
   const std::shared_ptr<RequestMetrics> request_metrics_ =
       std::make_shared<RequestMetrics>();
+  const Lifetime lifetime_;
 };
 
 ApiServer::ApiServer(ApiServerOptions options,
@@ -333,7 +371,7 @@ absl::Status ApiServer::start() {
         server.enable_tls(options.certificate_file, options.private_key_file));
   }
   return server.start_listening(options.host, options.port,
-                                /*requires_loopback=*/!options.find_token_role);
+                                /*requires_loopback=*/!options.find_token);
 }
 
 std::uint16_t ApiServer::get_port() const {
@@ -354,9 +392,10 @@ void ApiServer::set_tag_map(TagMap tag_map) {
   implementation_->tag_map = std::move(tag_map);
 }
 
-ApiContext& ApiServer::attach_service(TwinService& service) {
+ApiContext& ApiServer::attach_service(TwinService& service,
+                                      AccessService& access) {
   implementation_->attachment = std::make_shared<Attachment>(
-      service, implementation_->io_context, implementation_->clock,
+      service, access, implementation_->io_context, implementation_->clock,
       implementation_->tag_map);
   return implementation_->attachment->context;
 }

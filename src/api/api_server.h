@@ -11,10 +11,12 @@
 #include "api/metrics.h"
 #include "base/clock.h"
 #include "formats/series/tag_map.h"
+#include "http/access_control.h"
 #include "http/router.h"
 
 namespace twinwarp {
 
+class AccessService;
 struct ApiContext;
 class TwinService;
 
@@ -26,10 +28,9 @@ struct ApiServerOptions {
   // PEM files. If both are empty the server uses plain HTTP.
   std::string certificate_file;
   std::string private_key_file;
-  // Returns the role of a bearer token, or nothing for an unknown token. If
-  // unset, no token is needed, `host` must be a loopback address, and requests
-  // for other host names or from other origins are refused.
-  std::function<std::optional<Role>(std::string_view token)> find_token_role;
+  // If unset, no token is needed, `host` must be a loopback address, and
+  // requests for other host names or from other origins are refused.
+  TokenLookup find_token;
   // See HttpServer::limit_body_quotas.
   std::size_t max_body_quota_bytes = SIZE_MAX;
 };
@@ -63,7 +64,7 @@ class ApiServer {
   // Starts to serve the twin's routes; before this they answer 503. Call it
   // from TwinNodeOptions::on_service_created. Further routes may be added to
   // the result, which is valid until detach_service.
-  ApiContext& attach_service(TwinService& service);
+  ApiContext& attach_service(TwinService& service, AccessService& access);
 
   // Call before the TwinNode, or anything that an added route refers to, is
   // destroyed, and run no handler of `io_context` in between. Requests in

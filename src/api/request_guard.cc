@@ -5,6 +5,7 @@
 #include <memory>
 #include <utility>
 
+#include "api/access/access_service.h"
 #include "cluster/version_history.h"
 
 namespace twinwarp {
@@ -65,6 +66,17 @@ void confirm_and_handle(TwinService& service, const Route& route,
       }));
 }
 
+void handle_admitted_request(TwinService& service, const Route& route,
+                             HttpRequest& request, const Responder& responder) {
+  if (route.confirmation == Confirmation::kBeforeHandler) {
+    confirm_and_handle(service, route, std::move(request), responder);
+  } else if (route.confirmation == Confirmation::kBeforeRefusal) {
+    call_handler(route, request, confirm_refusals(service, responder));
+  } else {
+    call_handler(route, request, responder);
+  }
+}
+
 }  // namespace
 
 absl::Status check_request_age(const TwinService& service, Duration age) {
@@ -83,13 +95,20 @@ absl::Status handle_guarded_request(ApiContext& context, const Route& route,
     client.check_awaited = create_request_check(context, request);
     TWINWARP_RETURN_IF_ERROR(client.check_awaited());
   }
-  if (route.confirmation == Confirmation::kBeforeHandler) {
-    confirm_and_handle(context.service, route, std::move(request), responder);
-  } else if (route.confirmation == Confirmation::kBeforeRefusal) {
-    call_handler(route, request, confirm_refusals(context.service, responder));
-  } else {
-    call_handler(route, request, responder);
+  if (!context.access.needs_admission(route, request)) {
+    handle_admitted_request(context.service, route, request, responder);
+    return absl::OkStatus();
   }
+  const auto pending = std::make_shared<HttpRequest>(std::move(request));
+  context.access.admit_request(
+      route, *pending, responder,
+      [&context, &route, pending](const Responder& admitted_responder) {
+        const absl::Status status =
+            admitted_responder.get_client()->check_awaited();
+        if (!status.ok()) return admitted_responder.send_error(status);
+        handle_admitted_request(context.service, route, *pending,
+                                admitted_responder);
+      });
   return absl::OkStatus();
 }
 

@@ -14,6 +14,7 @@ inline constexpr Duration kMaxRequestAge = 1500 * kMillisecond;
 absl::Status check_request_age(const TwinService& service, Duration age);
 
 // Calls the handler of `route`, and is used like one.
+// - It lets the AccessService confirm the token and write the audit entry.
 // - It confirms the node's plant and settings as Route::confirmation says.
 // - It refuses a modifying request that is too old or whose connection is
 //   closed, and sets RequestControl::check_awaited to repeat that check.

@@ -7,6 +7,7 @@
 namespace twinwarp {
 
 void add_alarm_routes(ApiContext& context);
+void add_audit_routes(ApiContext& context);
 void add_catalog_routes(ApiContext& context);
 void add_diagnostics_routes(ApiContext& context);
 void add_estimate_routes(ApiContext& context);
@@ -29,6 +30,7 @@ void add_static_routes(Router& router);
 void add_station_kpi_routes(ApiContext& context);
 void add_status_routes(ApiContext& context);
 void add_summary_routes(ApiContext& context);
+void add_token_routes(ApiContext& context);
 void add_trend_routes(ApiContext& context);
 
 // Far enough ahead that a change without a time is not late.

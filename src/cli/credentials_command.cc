@@ -1,9 +1,11 @@
 #include <fmt/format.h>
 
 #include <memory>
+#include <nlohmann/json.hpp>
 
 #include "cli/command.h"
 #include "node/credentials.h"
+#include "node/token_operations.h"
 
 namespace twinwarp {
 namespace {
@@ -21,7 +23,21 @@ struct CredentialsOptions {
   std::string config_file;
   std::string name;
   std::string role;
+  std::vector<std::string> areas;
+  bool is_offline = false;
+  std::string timeout = "60s";
 };
+
+TokenCommand create_token_command(const CredentialsOptions& options) {
+  return {options.load_config(), options.is_offline,
+          get_or_throw(parse_duration(options.timeout))};
+}
+
+void print_reload_instructions() {
+  fmt::print(stderr,
+             "Only the files have changed. Copy token-hashes.json to every "
+             "node, and reload those that run.\n");
+}
 
 void print_copy_instructions(const ClusterConfig& config) {
   fmt::print(
@@ -62,21 +78,49 @@ void add_credentials_command(CLI::App& app) {
             "Restart the nodes one by one, and give ca.pem to the clients.\n");
       });
 
-  CLI::App* add = add_command("add-token", "Write tokens/NAME.token");
-  add->add_option("--name", options->name, "Name of the holder")->required();
+  const auto add_timeout = [&](CLI::App* command) {
+    command
+        ->add_option("--timeout", options->timeout,
+                     "How long to wait while the cluster is unavailable")
+        ->capture_default_str();
+    return command;
+  };
+  const auto add_token_command = [&](const char* name,
+                                     const char* description) {
+    CLI::App* command = add_timeout(add_command(name, description));
+    command->add_option("--name", options->name, "Name of the holder")
+        ->required();
+    command->add_flag("--offline", options->is_offline,
+                      "Change only the files, and contact no node");
+    return command;
+  };
+
+  CLI::App* add = add_token_command(
+      "add-token", "Create a token on all nodes, in tokens/NAME.token");
   add->add_option("--role", options->role, "ingest, read, plan or admin")
       ->required();
+  add->add_option("--area", options->areas,
+                  "Limit an ingest token to this area; repeatable");
   add->callback([options] {
-    throw_if_error(add_token(*options->load_config().credentials_directory,
-                             options->name, options->role));
+    if (!get_or_throw(add_token(create_token_command(*options), options->name,
+                                options->role, options->areas))) {
+      print_reload_instructions();
+    }
   });
 
-  CLI::App* revoke = add_command("revoke-token", "Remove a token's hash");
-  revoke->add_option("--name", options->name, "Name of the holder")->required();
-  revoke->callback([options] {
-    throw_if_error(revoke_token(*options->load_config().credentials_directory,
-                                options->name));
-  });
+  add_token_command("revoke-token", "Revoke a token on all nodes")
+      ->callback([options] {
+        throw_if_error(
+            revoke_token(create_token_command(*options), options->name));
+        if (options->is_offline) print_reload_instructions();
+      });
+
+  add_timeout(add_command("list-tokens", "Print the valid tokens as JSON"))
+      ->callback([options] {
+        fmt::print(
+            "{}\n",
+            get_or_throw(list_tokens(create_token_command(*options))).dump(2));
+      });
 }
 
 }  // namespace twinwarp

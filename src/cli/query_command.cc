@@ -39,7 +39,8 @@ void run_query(QueryOptions options) {
   std::string target = create_path(options);
   target += encode_url_query(options.parameters);
   // An export sends nothing while it searches history without readings.
-  const bool is_export = options.report.ends_with("readings");
+  const bool is_export =
+      options.report.ends_with("readings") || options.report == "audit";
   if (is_export) options.client.timeout = kHour;
   HttpClient client(options.client);
   if (is_export) {
@@ -95,6 +96,7 @@ void add_query_command(CLI::App& app) {
   add_report("diagnostics", "Deadlocks, discrepancies and failed objects");
   add_report("estimates", "Estimated parameters beside the modeled ones");
   add_report("forecast-record", "Earlier forecasts against the actual jobs");
+  add_report("audit", "The modifying requests as JSON Lines");
   add_report("refusals", "Refused readings");
   command.add_flag("--json", options->prints_json, "Print one line of JSON");
   command.callback([options] { run_query(*options); });

@@ -17,7 +17,7 @@ bool grants_role(Role role, Role required_role) {
          (role == Role::kPlan && required_role == Role::kRead);
 }
 
-std::optional<std::string_view> find_token(const HttpRequest& request) {
+std::optional<std::string_view> find_secret(const HttpRequest& request) {
   const auto header = request.find_header("authorization").value_or("");
   const std::size_t space = header.find(' ');
   const std::string scheme =
@@ -36,27 +36,37 @@ bool is_local_host(std::string_view host_header) {
                        absl::AsciiStrToLower(authority->host()) == "localhost");
 }
 
+HttpResponse create_unauthenticated_response(std::string_view message) {
+  HttpResponse response =
+      create_error_response(401, "unauthenticated", message);
+  response.headers.emplace_back("WWW-Authenticate", "Bearer");
+  return response;
+}
+
 }  // namespace
 
-std::optional<HttpResponse> check_token(const HttpRequest& request,
+HttpResponse create_unknown_token_response() {
+  return create_unauthenticated_response(
+      "the token is not known to this cluster");
+}
+
+std::optional<HttpResponse> check_token(HttpRequest& request,
                                         Role required_role,
-                                        const TokenLookup& find_token_role) {
+                                        const TokenLookup& find_token) {
   if (required_role == Role::kPublic) return std::nullopt;
-  const auto token = find_token(request);
-  const auto role = token ? find_token_role(*token) : std::nullopt;
-  if (!role) {
-    HttpResponse response = create_error_response(
-        401, "unauthenticated",
-        token ? "the token is not known to this cluster"
-              : "the header \"Authorization: Bearer TOKEN\" is missing");
-    response.headers.emplace_back("WWW-Authenticate", "Bearer");
-    return response;
+  const auto secret = find_secret(request);
+  if (!secret) {
+    return create_unauthenticated_response(
+        "the header \"Authorization: Bearer TOKEN\" is missing");
   }
-  if (grants_role(*role, required_role)) return std::nullopt;
+  request.token = find_token(*secret);
+  if (!request.token) return create_unknown_token_response();
+  const Role role = request.token->role;
+  if (grants_role(role, required_role)) return std::nullopt;
   return create_error_response(
       403, "forbidden",
       fmt::format("the token has role={}; this request requires role={}",
-                  get_role_name(*role), get_role_name(required_role)));
+                  get_role_name(role), get_role_name(required_role)));
 }
 
 std::optional<HttpResponse> check_same_origin(const HttpRequest& request) {

@@ -13,11 +13,12 @@ int get_status(const std::optional<HttpResponse>& refusal) {
 
 // The only known token is "secret", and it has `role`.
 int check_header(const std::string& header, Role role, Role required_role) {
-  return get_status(check_token({.headers = {{"authorization", header}}},
-                                required_role, [role](std::string_view token) {
-                                  return token == "secret" ? std::optional(role)
-                                                           : std::nullopt;
-                                }));
+  HttpRequest request{.headers = {{"authorization", header}}};
+  const auto token = std::make_shared<const Token>(Token{.role = role});
+  return get_status(
+      check_token(request, required_role, [token](std::string_view secret) {
+        return secret == "secret" ? token : nullptr;
+      }));
 }
 
 int check_origin(HttpRequest::Fields headers) {

@@ -18,6 +18,8 @@ std::pair<int, std::string_view> get_http_error(absl::StatusCode code) {
   switch (code) {
     case absl::StatusCode::kInvalidArgument:
       return {400, "invalid"};
+    case absl::StatusCode::kPermissionDenied:
+      return {403, "forbidden"};
     case absl::StatusCode::kNotFound:
       return {404, "not_found"};
     case absl::StatusCode::kFailedPrecondition:
@@ -104,6 +106,17 @@ Responder::Responder(std::function<void(HttpResponse)> deliver,
     : state_(std::make_shared<State>()) {
   state_->deliver = std::move(deliver);
   state_->client = std::make_shared<RequestControl>(std::move(client));
+}
+
+Responder Responder::add_status_listener(
+    std::function<void(int)> listener) const {
+  return Responder(
+      [responder = *this,
+       listener = std::move(listener)](HttpResponse response) {
+        listener(response.status);
+        responder.send_response(std::move(response));
+      },
+      *get_client());
 }
 
 const std::shared_ptr<RequestControl>& Responder::get_client() const {

@@ -40,6 +40,8 @@ struct HttpRequest {
       std::chrono::steady_clock::now();
   // Whether the client has closed the connection.
   std::function<bool()> is_cancelled = [] { return false; };
+  // Set by check_token. Null on a public route or a cluster without tokens.
+  SharedToken token;
 };
 
 // Produces the next chunk of a streamed body, and is called again only after
@@ -84,7 +86,8 @@ HttpResponse create_error_response(int status, std::string_view code,
 // kInvalidArgument: 400 invalid        kNotFound: 404 not_found
 // kFailedPrecondition: 409 not_committed   kAlreadyExists: 409 conflict
 // kOutOfRange: 410 expired             kResourceExhausted: 429 limit_exceeded
-// kInternal, kDataLoss: 500 internal   others: 503 unavailable
+// kPermissionDenied: 403 forbidden     kInternal, kDataLoss: 500 internal
+// others: 503 unavailable
 HttpResponse create_error_response(const absl::Status& error);
 
 // Answers one request, on the protocol thread. Copyable; the first response
@@ -100,6 +103,10 @@ class Responder {
   void send_response(HttpResponse response) const;
   void send_json(const nlohmann::json& body, int status = 200) const;
   void send_error(const absl::Status& error) const;
+
+  // Returns a responder that passes the status of its response to `listener`,
+  // and then the response to this one.
+  Responder add_status_listener(std::function<void(int)> listener) const;
 
   // Returns a callback that sends an error as the response and passes a result
   // to `on_success`.

@@ -22,7 +22,7 @@ void check_request(const std::string& text) {
       .headers = {{"host", text}, {"origin", text}, {"authorization", text}}};
   check_same_origin(request);
   TWINWARP_CHECK(check_token(request, Role::kRead,
-                             [](std::string_view) { return std::nullopt; }));
+                             [](std::string_view) { return nullptr; }));
   check_error(parse_target(text, request));
   Router router;
   router.add_route({.method = "GET", .pattern = "/v1/objects/{name}"});

@@ -35,7 +35,19 @@ enum class Confirmation : std::uint8_t {
   kNone,
 };
 
+// How a request with another method than GET enters the audit log.
+enum class Audit : std::uint8_t {
+  // It fails unless the voters have stored the entry and confirmed the token.
+  kBeforeHandler,
+  // It proceeds if they do not respond, because it may be what ends the outage.
+  kDespiteOutage,
+  // For readings, and for a request that modifies nothing.
+  kNone,
+};
+
 struct Route {
+  bool is_audited() const { return method != "GET" && audit != Audit::kNone; }
+
   std::string method;
   // A path in which one segment may be a placeholder: "/v1/objects/{name}".
   std::string pattern;
@@ -46,6 +58,7 @@ struct Route {
   Confirmation confirmation = Confirmation::kBeforeHandler;
   // Whether a modifying request is harmless after its client has abandoned it.
   bool allows_late_execution = false;
+  Audit audit = Audit::kBeforeHandler;
   HttpHandler handler;
 };
 

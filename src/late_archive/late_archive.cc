@@ -1,16 +1,13 @@
 #include "late_archive/late_archive.h"
 
-#include <fmt/format.h>
-
 #include <algorithm>
-#include <set>
 #include <utility>
 
-#include "cluster/control.pb.h"
 #include "cluster/settings.h"
 #include "cluster/voter_set.h"
 #include "placement/placement.h"
 #include "rpc/retry.h"
+#include "twin/voter_quorum.h"
 
 namespace twinwarp {
 namespace {
@@ -30,6 +27,15 @@ std::vector<NodeIndex> list_voters(const pb::Genesis& genesis) {
   return {voters.begin(), voters.end()};
 }
 
+void add_window_page(pb::LateBlock page, pb::LateWindow& window) {
+  if (std::ranges::count(window.pages(), page.key(), &pb::LateBlock::key) > 0)
+    return;
+  *window.mutable_end() = pack_position(
+      std::min(unpack_position(window.end()),
+               LateBlockId::parse_key(page.key()).range.get_end()));
+  *window.add_pages() = std::move(page);
+}
+
 StatusCallback reply_with_status(Callback<pb::Empty> reply) {
   return [reply = std::move(reply)](const absl::Status& status) {
     reply(status.ok() ? absl::StatusOr<pb::Empty>(pb::Empty()) : status);
@@ -44,31 +50,6 @@ struct LateArchive::Attempt {
   }
 
   StatusCallback done;
-  std::size_t success_count = 0;
-  std::size_t failure_count = 0;
-};
-
-struct LateArchive::WindowRead {
-  void add_reply(NodeIndex voter, pb::LatePageReply reply) {
-    unread_voters.erase(voter);
-    repaired_count += reply.is_repaired() ? 1 : 0;
-    const std::string& key = reply.page().key();
-    if (!reply.has_page() ||
-        std::ranges::count(window.pages(), key, &pb::LateBlock::key) > 0) {
-      return;
-    }
-    *window.mutable_end() =
-        pack_position(std::min(unpack_position(window.end()),
-                               LateBlockId::parse_key(key).range.get_end()));
-    *window.add_pages() = std::move(*reply.mutable_page());
-  }
-
-  std::uint64_t epoch = 0;
-  Callback<pb::LateWindow> done;
-  std::set<NodeIndex> unread_voters;
-  std::size_t ended_call_count = 0;
-  std::size_t repaired_count = 0;
-  pb::LateWindow window;
 };
 
 LateArchive::LateArchive(TwinService& twin, const Clock& clock,
@@ -173,71 +154,25 @@ NodeIndex LateArchive::choose_delegate() const {
 
 void LateArchive::write_block(const pb::LateBlock& block, Duration timeout,
                               StatusCallback done) {
-  const auto attempt = std::make_shared<Attempt>(Attempt{std::move(done)});
-  const auto finish = std::bind_front(&Attempt::finish_attempt, attempt);
-  const std::uint64_t epoch = twin_.get_configuration().epoch();
-  const std::size_t quorum_size = voters_.size() / 2 + 1;
-  for (const NodeIndex voter : voters_) {
-    twin_.get_messenger().call_peer<pb::Empty>(
-        voter, Lane::kBulk, block, timeout,
-        [=, this](const absl::StatusOr<pb::Empty>& reply) {
-          if (!reply.ok()) {
-            if (++attempt->failure_count == quorum_size) finish(reply.status());
-          } else if (++attempt->success_count == quorum_size) {
-            // A voter that loses its disk repairs it in a later epoch, and so
-            // after the last of these writes.
-            twin_.confirm_epoch(epoch, finish);
-          }
-        });
-  }
+  call_voters<pb::Empty>(twin_, block, timeout, QuorumRule::kMajority,
+                         std::move(done));
 }
 
 void LateArchive::read_window(const pb::LateRead& read,
                               Callback<pb::LateWindow> done) {
-  const auto state = std::make_shared<WindowRead>(
-      WindowRead{twin_.get_configuration().epoch(),
-                 std::move(done),
-                 {voters_.begin(), voters_.end()}});
-  *state->window.mutable_end() = read.end();
-  for (const NodeIndex voter : voters_) {
-    twin_.get_messenger().call_peer<pb::LatePageReply>(
-        voter, Lane::kBulk, read, kReadTimeout,
-        [this, state, voter](absl::StatusOr<pb::LatePageReply> reply) {
-          const std::size_t quorum_size = voters_.size() / 2 + 1;
-          if (state->repaired_count == quorum_size) return;
-          if (reply.ok()) state->add_reply(voter, *std::move(reply));
-          // Repaired voters have forgotten nothing, so their quorum intersects
-          // that of each write. Of all voters, at most two have lost data.
-          if (state->repaired_count == quorum_size ||
-              state->unread_voters.empty()) {
-            finish_read(state);
-          } else if (++state->ended_call_count == voters_.size()) {
-            finish_read_without_lost_voters(state);
-          }
-        });
-  }
-}
-
-void LateArchive::finish_read(const std::shared_ptr<WindowRead>& read) {
-  twin_.confirm_epoch(read->epoch, [read](const absl::Status& status) {
-    if (!status.ok()) return read->done(status);
-    read->done(std::move(read->window));
-  });
-}
-
-void LateArchive::finish_read_without_lost_voters(
-    const std::shared_ptr<WindowRead>& read) {
-  twin_.get_status([this,
-                    read](const absl::StatusOr<pb::ClusterStatus>& status) {
-    if (!status.ok()) return read->done(status.status());
-    for (const NodeIndex node : status->lost_nodes())
-      read->unread_voters.erase(node);
-    if (read->unread_voters.empty()) return finish_read(read);
-    read->done(absl::UnavailableError(fmt::format(
-        "the voters {} may have the only copies of late readings, and do not "
-        "respond",
-        fmt::join(read->unread_voters, ", "))));
-  });
+  const auto window = std::make_shared<pb::LateWindow>();
+  *window->mutable_end() = read.end();
+  call_voters<pb::LatePageReply>(
+      twin_, read, kReadTimeout, QuorumRule::kRepairedMajority,
+      [window, done = std::move(done)](const absl::Status& status) {
+        if (!status.ok()) return done(status);
+        done(std::move(*window));
+      },
+      [window](pb::LatePageReply reply) {
+        if (reply.has_page())
+          add_window_page(std::move(*reply.mutable_page()), *window);
+        return reply.is_repaired();
+      });
 }
 
 void LateArchive::repair_pages(LatePosition position) {

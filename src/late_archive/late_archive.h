@@ -40,7 +40,6 @@ class LateArchive {
     std::size_t archived_count = 0;
   };
   struct Attempt;
-  struct WindowRead;
 
   void register_calls();
   void write_next_block(const std::shared_ptr<Write>& write);
@@ -50,8 +49,6 @@ class LateArchive {
   NodeIndex choose_delegate() const;
   void write_block(const pb::LateBlock& block, Duration timeout,
                    StatusCallback done);
-  void finish_read(const std::shared_ptr<WindowRead>& read);
-  void finish_read_without_lost_voters(const std::shared_ptr<WindowRead>& read);
   // Copies what this voter lacks from `position` on, and repeats that forever.
   void repair_pages(LatePosition position);
   void store_window(pb::LateWindow window);

@@ -13,6 +13,7 @@
 #include "node/cluster_operations.h"
 #include "node/late_backup.h"
 #include "node/secrets.h"
+#include "node/table_backup.h"
 
 // journal/backup.md explains why a backup is not a copy of the nodes' disks.
 namespace twinwarp {
@@ -207,6 +208,11 @@ absl::StatusOr<BackupArchive> back_up_history(
   status.Update(copy_series_claims(client, *archive));
   status.Update(
       back_up_late_readings(client_options, directory, retry_timeout));
+  status.Update(back_up_table(
+      [&client](const std::string& target) {
+        return client.fetch_body(target);
+      },
+      directory, cluster.interval.last_time));
   status.Update(report_backup_time(client, cluster.genesis, *archive));
   TWINWARP_RETURN_IF_ERROR(status);
   return archive;

@@ -27,23 +27,22 @@ absl::Status create_damage_error(const fs::path& path) {
       fmt::format("the backup file \"{}\" is damaged", path.string()));
 }
 
-// The compressed frame has a checksum.
-absl::Status write_message(const fs::path& path,
-                           const google::protobuf::MessageLite& message) {
+}  // namespace
+
+absl::Status write_backup_message(
+    const fs::path& path, const google::protobuf::MessageLite& message) {
   TWINWARP_RETURN_IF_ERROR(create_directories_durably(path.parent_path()));
   return write_file_durably(path, compress_bytes(message.SerializeAsString()));
 }
 
-absl::Status read_message(const fs::path& path,
-                          google::protobuf::MessageLite& message) {
+absl::Status read_backup_message(const fs::path& path,
+                                 google::protobuf::MessageLite& message) {
   TWINWARP_ASSIGN_OR_RETURN(const std::string compressed, read_file(path));
   const absl::StatusOr<std::string> bytes = decompress_bytes(compressed);
   return bytes.ok() && message.ParseFromString(*bytes)
              ? absl::OkStatus()
              : create_damage_error(path);
 }
-
-}  // namespace
 
 absl::StatusOr<BackupArchive> BackupArchive::open(
     const fs::path& directory, const pb::Genesis* cluster_genesis) {
@@ -82,7 +81,7 @@ absl::StatusOr<BackupArchive> BackupArchive::open(
                         .lp_count = lp_count,
                         .interval = {*first_time, *last_time}};
   if (absl::Status status =
-          read_message(directory / kGenesisFile, archive.genesis);
+          read_backup_message(directory / kGenesisFile, archive.genesis);
       !status.ok()) {
     if (cluster_genesis == nullptr) return status;
     fmt::print(stderr, "warning: {}\n", std::string(status.message()));
@@ -158,7 +157,7 @@ absl::StatusOr<pb::BackupFile> BackupArchive::read_segments(
   pb::BackupFile file;
   const fs::path path = get_file_path(id);
   if (!fs::exists(path)) return create_empty_file(id.index);
-  TWINWARP_RETURN_IF_ERROR(read_message(path, file));
+  TWINWARP_RETURN_IF_ERROR(read_backup_message(path, file));
   if (file.cluster_id() != genesis.cluster_id() || file.index() != id.index) {
     return absl::FailedPreconditionError(fmt::format(
         "\"{}\" belongs to another backup or has been renamed", path.string()));
@@ -168,25 +167,25 @@ absl::StatusOr<pb::BackupFile> BackupArchive::read_segments(
 
 absl::Status BackupArchive::write_segments(SegmentId id,
                                            const pb::BackupFile& file) const {
-  return write_message(get_file_path(id), file);
+  return write_backup_message(get_file_path(id), file);
 }
 
 absl::StatusOr<pb::SeriesClaims> BackupArchive::read_series_claims() const {
   pb::SeriesClaims claims;
   if (fs::exists(directory / kSeriesClaimsFile)) {
     TWINWARP_RETURN_IF_ERROR(
-        read_message(directory / kSeriesClaimsFile, claims));
+        read_backup_message(directory / kSeriesClaimsFile, claims));
   }
   return claims;
 }
 
 absl::Status BackupArchive::write_series_claims(
     const pb::SeriesClaims& claims) const {
-  return write_message(directory / kSeriesClaimsFile, claims);
+  return write_backup_message(directory / kSeriesClaimsFile, claims);
 }
 
 absl::Status BackupArchive::write_genesis() const {
-  return write_message(directory / kGenesisFile, genesis);
+  return write_backup_message(directory / kGenesisFile, genesis);
 }
 
 absl::Status BackupArchive::write_manifest() const {

@@ -31,6 +31,12 @@ inline bool contains_segment(const SegmentLayout& layout,
 // In GET /v1/segment, precedes a later_segment_count and an encoded span.
 inline constexpr std::string_view kSpanResponsePrefix = "span";
 
+// A file of one message, in a compressed frame with a checksum.
+absl::Status write_backup_message(const std::filesystem::path& path,
+                                  const google::protobuf::MessageLite& message);
+absl::Status read_backup_message(const std::filesystem::path& path,
+                                 google::protobuf::MessageLite& message);
+
 // The files of a backup directory; docs/operations.md lists them. A file
 // changes only by an atomic replacement that extends its history. Thread-safe.
 struct BackupArchive {

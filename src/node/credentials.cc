@@ -2,12 +2,13 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <nlohmann/json.hpp>
-#include <regex>
 
 #include "absl/strings/ascii.h"
 #include "base/files.h"
 #include "base/system_clock.h"
+#include "http/request_parsing.h"
 #include "node/certificates.h"
 #include "node/secrets.h"
 
@@ -19,62 +20,54 @@ using nlohmann::json;
 
 constexpr mode_t kSecretFileMode = 0600;
 constexpr int kTokenFormat = 1;
+// Earlier releases must refuse a file with areas, which they would ignore.
+constexpr int kTokenFormatWithAreas = 2;
 constexpr const char* kAuthorityFile = "ca.pem";
 constexpr const char* kTokenHashesFile = "token-hashes.json";
-
-const std::map<std::string, Role>& get_roles() {
-  static const std::map<std::string, Role> roles = {{"ingest", Role::kIngest},
-                                                    {"read", Role::kRead},
-                                                    {"plan", Role::kPlan},
-                                                    {"admin", Role::kAdmin}};
-  return roles;
-}
 
 fs::path get_token_path(const fs::path& directory, const std::string& name) {
   return directory / "tokens" / (name + ".token");
 }
 
-// Commands read files and write them back, so they must run one at a time.
-absl::StatusOr<FileDescriptor> lock_credentials(const fs::path& directory) {
-  constexpr int kTimeoutMs = 120'000;
-  return lock_directory(directory, kTimeoutMs);
-}
-
-// Returns {NAME: {"role", "sha256"}}.
-absl::StatusOr<json> read_token_hashes(const fs::path& directory) {
-  const fs::path path = directory / kTokenHashesFile;
-  TWINWARP_ASSIGN_OR_RETURN(json document, read_json_file(path));
-  if (!document.is_object() || document["format"] != kTokenFormat ||
+absl::StatusOr<TokenFile> parse_token_file(json document) {
+  if (!document.is_object() ||
+      (document["format"] != kTokenFormat &&
+       document["format"] != kTokenFormatWithAreas) ||
       !document["tokens"].is_object()) {
     return absl::InvalidArgumentError(
-        fmt::format("{}: must have \"format\": {} and a \"tokens\" object",
-                    path.string(), kTokenFormat));
+        fmt::format(R"(must have "format": {} or {}, and a "tokens" object)",
+                    kTokenFormat, kTokenFormatWithAreas));
   }
-  for (auto& entry : document["tokens"].items()) {
-    json& token = entry.value();
-    if (!token.is_object() || !token["sha256"].is_string() ||
-        !token["role"].is_string() || !get_roles().contains(token["role"])) {
-      return absl::InvalidArgumentError(
-          fmt::format("{}: token \"{}\" needs a sha256 and a known role",
-                      path.string(), entry.key()));
+  const json id = document.value("id", json(""));
+  const json revoked = document.value("revoked", json::array());
+  if (!id.is_string() || !revoked.is_array() ||
+      !std::all_of(revoked.begin(), revoked.end(),
+                   std::mem_fn(&json::is_string))) {
+    return absl::InvalidArgumentError(
+        R"("id" must be a string, and "revoked" an array of strings)");
+  }
+  TokenFile file{.credentials_id = id, .revoked_hashes = revoked};
+  for (const auto& entry : document["tokens"].items()) {
+    TWINWARP_ASSIGN_OR_RETURN(
+        file.tokens.emplace_back(),
+        add_field_name(parse_token(entry.key(), entry.value()),
+                       "token " + quote_text(entry.key())));
+  }
+  return file;
+}
+
+// An operator's machine may have only tokens/admin.token.
+std::string choose_admin_token(const fs::path& directory,
+                               const std::string& avoided_name) {
+  std::set<std::string> names;
+  const TokenFile file = read_token_file(directory).value_or(TokenFile());
+  for (const Token& token : file.tokens) {
+    if (token.role == Role::kAdmin && token.name != avoided_name &&
+        fs::exists(get_token_path(directory, token.name))) {
+      names.insert(token.name);
     }
   }
-  return document["tokens"];
-}
-
-absl::Status write_token_hashes(const fs::path& directory, const json& tokens) {
-  const json document = {{"format", kTokenFormat}, {"tokens", tokens}};
-  return write_file_durably(directory / kTokenHashesFile,
-                            document.dump(2) + "\n");
-}
-
-absl::Status write_token(const fs::path& directory, const std::string& name,
-                         const std::string& role, json& tokens) {
-  const std::string token = generate_token();
-  tokens[name] = {{"role", role}, {"sha256", compute_sha256(token)}};
-  const fs::path path = get_token_path(directory, name);
-  TWINWARP_RETURN_IF_ERROR(create_directories_durably(path.parent_path()));
-  return write_file_durably(path, token + "\n", kSecretFileMode);
+  return names.empty() || names.contains("admin") ? "admin" : *names.begin();
 }
 
 // The certificate is written last, so that its presence implies the key's.
@@ -180,53 +173,57 @@ absl::Status create_credentials(const ClusterConfig& config) {
         "\"{}\" away to replace all tokens",
         directory.string(), kTokenHashesFile, path.string()));
   }
-  json tokens;
-  for (const auto& [role, unused] : get_roles()) {
-    TWINWARP_RETURN_IF_ERROR(write_token(directory, role, role, tokens));
+  TokenFile file{.credentials_id =
+                     fmt::format("{:016x}", generate_random_id())};
+  for (const Role role :
+       {Role::kIngest, Role::kRead, Role::kPlan, Role::kAdmin}) {
+    const std::string name(get_role_name(role));
+    const std::string secret = generate_token();
+    file.tokens.push_back({name, role, compute_sha256(secret)});
+    TWINWARP_RETURN_IF_ERROR(write_token_secret(directory, name, secret));
   }
-  return write_token_hashes(directory, tokens);
+  return write_token_file(directory, file);
 }
 
-absl::Status add_token(const fs::path& directory, const std::string& name,
-                       const std::string& role) {
-  if (name.size() > 64 ||
-      !std::regex_match(name, std::regex("[A-Za-z0-9][A-Za-z0-9._-]*"))) {
-    return absl::InvalidArgumentError(fmt::format(
-        "--name=\"{}\" must be 1 to 64 letters, digits, '.', '_' or '-'",
-        name));
-  }
-  if (!get_roles().contains(role)) {
-    return absl::InvalidArgumentError(
-        fmt::format("--role=\"{}\" must be ingest, read, plan or admin", role));
-  }
-  TWINWARP_ASSIGN_OR_RETURN(const auto lock, lock_credentials(directory));
-  TWINWARP_ASSIGN_OR_RETURN(json tokens, read_token_hashes(directory));
-  if (tokens.contains(name)) {
-    return absl::AlreadyExistsError(
-        fmt::format("token \"{}\" exists already", name));
-  }
-  TWINWARP_RETURN_IF_ERROR(write_token(directory, name, role, tokens));
-  return write_token_hashes(directory, tokens);
+absl::StatusOr<FileDescriptor> lock_credentials(const fs::path& directory) {
+  constexpr int kTimeoutMs = 120'000;
+  return lock_directory(directory, kTimeoutMs);
 }
 
-absl::Status revoke_token(const fs::path& directory, const std::string& name) {
-  TWINWARP_ASSIGN_OR_RETURN(const auto lock, lock_credentials(directory));
-  TWINWARP_ASSIGN_OR_RETURN(json tokens, read_token_hashes(directory));
-  if (tokens.erase(name) == 0) {
-    return absl::NotFoundError(
-        fmt::format("token \"{}\" does not exist", name));
-  }
-  return write_token_hashes(directory, tokens);
+absl::StatusOr<TokenFile> read_token_file(const fs::path& directory) {
+  const fs::path path = directory / kTokenHashesFile;
+  TWINWARP_ASSIGN_OR_RETURN(json document, read_json_file(path));
+  return add_field_name(parse_token_file(std::move(document)), path.string());
 }
 
-absl::StatusOr<std::map<std::string, Role>> load_token_roles(
-    const fs::path& directory) {
-  TWINWARP_ASSIGN_OR_RETURN(const json tokens, read_token_hashes(directory));
-  std::map<std::string, Role> roles;
-  for (const json& token : tokens) {
-    roles[token["sha256"]] = get_roles().at(token["role"]);
+absl::Status write_token_file(const fs::path& directory,
+                              const TokenFile& file) {
+  json document = {{"format", kTokenFormat},
+                   {"id", file.credentials_id},
+                   {"revoked", file.revoked_hashes},
+                   {"tokens", json::object()}};
+  for (const Token& token : file.tokens) {
+    document["tokens"][token.name] = describe_token(token);
+    if (!token.areas.empty()) document["format"] = kTokenFormatWithAreas;
   }
-  return roles;
+  return write_file_durably(directory / kTokenHashesFile,
+                            document.dump(2) + "\n");
+}
+
+absl::StatusOr<std::string> read_token_secret(const fs::path& directory,
+                                              const std::string& name) {
+  TWINWARP_ASSIGN_OR_RETURN(std::string secret,
+                            read_file(get_token_path(directory, name)));
+  absl::StripAsciiWhitespace(&secret);
+  return secret;
+}
+
+absl::Status write_token_secret(const fs::path& directory,
+                                const std::string& name,
+                                const std::string& secret) {
+  const fs::path path = get_token_path(directory, name);
+  TWINWARP_RETURN_IF_ERROR(create_directories_durably(path.parent_path()));
+  return write_file_durably(path, secret + "\n", kSecretFileMode);
 }
 
 TlsFiles get_tls_files(const fs::path& directory, NodeIndex node) {
@@ -236,12 +233,14 @@ TlsFiles get_tls_files(const fs::path& directory, NodeIndex node) {
 }
 
 absl::StatusOr<ClientOptions> get_admin_client_options(
-    const ClusterConfig& config, NodeIndex node) {
+    const ClusterConfig& config, NodeIndex node,
+    const std::string& avoided_name) {
   ClientOptions options{.url = config.nodes[node].url};
   if (const auto& directory = config.credentials_directory) {
-    TWINWARP_ASSIGN_OR_RETURN(options.token,
-                              read_file(get_token_path(*directory, "admin")));
-    absl::StripAsciiWhitespace(&options.token);
+    TWINWARP_ASSIGN_OR_RETURN(
+        options.token,
+        read_token_secret(*directory,
+                          choose_admin_token(*directory, avoided_name)));
     options.ca_file = get_tls_files(*directory, node).authority;
   }
   return options;

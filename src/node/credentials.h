@@ -1,11 +1,11 @@
 #pragma once
 
 #include <filesystem>
-#include <map>
 #include <string>
 
+#include "api/access/token_table.h"
+#include "base/files.h"
 #include "client/http_client.h"
-#include "http/router.h"
 #include "node/cluster_config.h"
 #include "transport/tcp_network.h"
 
@@ -25,20 +25,29 @@ absl::Status renew_certificates(const ClusterConfig& config);
 absl::StatusOr<Time> check_certificate_expiry(
     const std::filesystem::path& path);
 
-// Writes a new token to tokens/NAME.token and records its hash.
-absl::Status add_token(const std::filesystem::path& directory,
-                       const std::string& name, const std::string& role);
-absl::Status revoke_token(const std::filesystem::path& directory,
-                          const std::string& name);
-
-// Returns the role of each token, by the compute_sha256 of the token.
-absl::StatusOr<std::map<std::string, Role>> load_token_roles(
+// Commands read files and write them back, so they must run one at a time.
+absl::StatusOr<FileDescriptor> lock_credentials(
     const std::filesystem::path& directory);
+
+// These address token-hashes.json.
+absl::StatusOr<TokenFile> read_token_file(
+    const std::filesystem::path& directory);
+absl::Status write_token_file(const std::filesystem::path& directory,
+                              const TokenFile& file);
+
+// These address tokens/NAME.token.
+absl::StatusOr<std::string> read_token_secret(
+    const std::filesystem::path& directory, const std::string& name);
+absl::Status write_token_secret(const std::filesystem::path& directory,
+                                const std::string& name,
+                                const std::string& secret);
 
 TlsFiles get_tls_files(const std::filesystem::path& directory, NodeIndex node);
 
-// Returns the options of an admin client of `node`.
+// Returns the options of an admin client of `node`. It uses the token "admin",
+// or another one with that role if that is revoked or is `avoided_name`.
 absl::StatusOr<ClientOptions> get_admin_client_options(
-    const ClusterConfig& config, NodeIndex node);
+    const ClusterConfig& config, NodeIndex node,
+    const std::string& avoided_name = "");
 
 }  // namespace twinwarp

@@ -38,13 +38,15 @@ void run_in_background(WorkerPool& pool, std::function<void()> work,
 NodeIncarnation::NodeIncarnation(const ClusterConfig& config, NodeIndex index,
                                  boost::asio::io_context& io_context,
                                  const Clock& clock, ApiServer& api_server,
-                                 ProgramSwitch& program_switch)
+                                 ProgramSwitch& program_switch,
+                                 TokenTable* tokens)
     : config_(config),
       index_(index),
       io_context_(io_context),
       clock_(clock),
       api_server_(api_server),
       program_switch_(program_switch),
+      tokens_(tokens),
       incarnation_(generate_random_id()),
       executor_(config.scenario_thread_count),
       completion_descriptor_(io_context,
@@ -105,6 +107,8 @@ absl::Status NodeIncarnation::start(DiskStorage::EarlierLayout earlier_layout) {
       clock_, *network_, *storage_);
   network_->set_handler(*twin_);
   try {
+    table_store_.emplace(*storage_);
+    if (tokens_ != nullptr) feed_token_table(*table_store_, *tokens_);
     TWINWARP_RETURN_IF_ERROR(twin_->start());
   } catch (const StorageError& error) {
     TWINWARP_RETURN_IF_ERROR(get_storage_failure());
@@ -132,7 +136,9 @@ void NodeIncarnation::attach_service(TwinService& service) {
   late_archive_.emplace(
       service, clock_, *storage_,
       std::bind_front(run_in_background, std::ref(archive_pool_)));
-  ApiContext& context = api_server_.attach_service(service);
+  table_.emplace(service, clock_, *table_store_);
+  access_.emplace(service, clock_, *table_, tokens_, incarnation_);
+  ApiContext& context = api_server_.attach_service(service, *access_);
   add_backup_routes(context);
   add_late_routes(context, *late_archive_);
   add_scenario_routes(context, *scenarios_);
@@ -172,6 +178,7 @@ void NodeIncarnation::schedule_tick() {
     twin_->tick();
     if (scenarios_) scenarios_->tick();
     if (late_archive_) late_archive_->tick();
+    if (table_) table_->tick();
   }));
 }
 

@@ -5,6 +5,7 @@
 #include <memory>
 #include <optional>
 
+#include "api/access/access_service.h"
 #include "api/api_server.h"
 #include "api/worker_pool.h"
 #include "base/lifetime.h"
@@ -24,10 +25,12 @@ namespace twinwarp {
 // it is the same as restarting the process.
 class NodeIncarnation {
  public:
-  // The arguments must outlive this object.
+  // The arguments must outlive this object. `tokens` is null without
+  // credentials.
   NodeIncarnation(const ClusterConfig& config, NodeIndex index,
                   boost::asio::io_context& io_context, const Clock& clock,
-                  ApiServer& api_server, ProgramSwitch& program_switch);
+                  ApiServer& api_server, ProgramSwitch& program_switch,
+                  TokenTable* tokens);
   ~NodeIncarnation();
 
   // Fails with kDataLoss if the next attempt has damage to salvage, with
@@ -58,17 +61,21 @@ class NodeIncarnation {
   const Clock& clock_;
   ApiServer& api_server_;
   ProgramSwitch& program_switch_;
+  TokenTable* const tokens_;
   const std::uint64_t incarnation_;
   const Lifetime lifetime_;
   bool is_declared_lost_ = false;
 
   // Each member uses those before it.
   std::unique_ptr<DiskStorage> storage_;
+  std::optional<TableStore> table_store_;
   std::unique_ptr<TcpNetwork> network_;
   std::optional<TwinNode> twin_;
   ThreadExecutor executor_;
   std::optional<ScenarioService> scenarios_;
   std::optional<LateArchive> late_archive_;
+  std::optional<VoterTable> table_;
+  std::optional<AccessService> access_;
   WorkerPool archive_pool_{io_context_, /*thread_count=*/1};
   WorkerPool loader_pool_{io_context_, /*thread_count=*/1};
   boost::asio::posix::stream_descriptor completion_descriptor_;

@@ -84,17 +84,16 @@ class NodeProcess {
         get_tls_files(*config_.credentials_directory, index_);
     options.certificate_file = files.certificate;
     options.private_key_file = files.private_key;
-    options.find_token_role = [this](std::string_view token) {
-      const auto found = token_roles_.find(compute_sha256(token));
-      return found == token_roles_.end() ? std::nullopt
-                                         : std::optional(found->second);
+    options.find_token = [this](std::string_view secret) {
+      return tokens_.find_token(compute_sha256(secret));
     };
     return options;
   }
 
   absl::Status load_tokens() {
     if (const auto& directory = config_.credentials_directory) {
-      TWINWARP_ASSIGN_OR_RETURN(token_roles_, load_token_roles(*directory));
+      TWINWARP_ASSIGN_OR_RETURN(TokenFile file, read_token_file(*directory));
+      tokens_.set_file(std::move(file));
     }
     return absl::OkStatus();
   }
@@ -126,7 +125,8 @@ class NodeProcess {
   // Returns OK when the process is stopping or its disk is declared lost.
   absl::Status run_incarnation() {
     incarnation_.emplace(config_, index_, io_context_, clock_, api_server_,
-                         program_switch_);
+                         program_switch_,
+                         config_.credentials_directory ? &tokens_ : nullptr);
     TWINWARP_RETURN_IF_ERROR(incarnation_->start(earlier_layout_));
     // Damage that an earlier incarnation found has been counted.
     if (incarnation_->is_salvaged() && !has_found_damage_)
@@ -235,7 +235,7 @@ class NodeProcess {
   TaskTimer task_timer_{clock_};
   boost::asio::io_context io_context_{1};
   boost::asio::signal_set signals_;
-  std::map<std::string, Role> token_roles_;
+  TokenTable tokens_;
   // Of the certificates that the process started with, by their metric label.
   std::map<std::string, Time> expiry_times_;
   ResourceMetrics resource_metrics_{data_directory_};

@@ -165,6 +165,7 @@ void add_operator_routes(Router& router, NodeIndex index, const ZoneMap& zones,
                     .max_body_bytes = kMaxGenesisBytes,
                     .confirmation = Confirmation::kNone,
                     .allows_late_execution = true,
+                    .audit = Audit::kDespiteOutage,
                     .handler = bind_twin(create_cluster)});
   router.add_route({.method = "GET",
                     .pattern = "/v1/cluster/pending",
@@ -173,17 +174,20 @@ void add_operator_routes(Router& router, NodeIndex index, const ZoneMap& zones,
   router.add_route({.method = "PATCH",
                     .pattern = "/v1/settings",
                     .confirmation = Confirmation::kNone,
+                    .audit = Audit::kDespiteOutage,
                     .handler = bind_twin(change_settings)});
   for (const char* method : {"PUT", "DELETE"}) {
     router.add_route({.method = method,
                       .pattern = "/v1/nodes/{index}/drain",
                       .confirmation = Confirmation::kNone,
+                      .audit = Audit::kDespiteOutage,
                       .handler = bind_twin(set_drained)});
   }
   router.add_route({.method = "PUT",
                     .pattern = "/v1/nodes/{index}/lost",
                     .query_parameters = {"command_id"},
                     .confirmation = Confirmation::kNone,
+                    .audit = Audit::kDespiteOutage,
                     .handler = bind_twin(declare_lost)});
 }
 

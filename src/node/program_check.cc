@@ -23,7 +23,7 @@ absl::Status check_program(const ClusterConfig& config, NodeIndex index,
                            std::string_view genesis) {
   TWINWARP_RETURN_IF_ERROR(check_node_index(config, index));
   if (const auto& directory = config.credentials_directory) {
-    TWINWARP_RETURN_IF_ERROR(load_token_roles(*directory).status());
+    TWINWARP_RETURN_IF_ERROR(read_token_file(*directory).status());
     const TlsFiles files = get_tls_files(*directory, index);
     for (const auto& certificate : {files.authority, files.certificate})
       TWINWARP_RETURN_IF_ERROR(check_certificate_expiry(certificate).status());

@@ -20,11 +20,13 @@
 #include "node/genesis.h"
 #include "node/late_backup.h"
 #include "node/secrets.h"
+#include "node/table_backup.h"
 #include "placement/placement.h"
 #include "placement/zones.h"
 #include "plant/model/plant_model.h"
 #include "replication/replica_store.h"
 #include "storage/disk_storage.h"
+#include "table/table_store.h"
 
 namespace twinwarp {
 namespace {
@@ -225,6 +227,12 @@ class HistoryWriter {
           archive_.directory, time_,
           std::bind_front(&HistoryWriter::write_durably, this)));
     }
+    TableStore table(*storage_);
+    TWINWARP_RETURN_IF_ERROR(read_table_backup(archive_.directory, is_voter,
+                                               [&](const pb::TableRows& rows) {
+                                                 table.merge_rows(rows.rows());
+                                                 return write_durably({});
+                                               }));
     SegmentStore segments(*storage_);
     const auto [first_index, last_index] =
         layout_.find_index_range(interval_.first_time, time_);

@@ -1,3 +1,3 @@
 if(TWINWARP_BUILD_TESTS)
-  twinwarp_add_layer(scripted DEPENDS twinwarp_late_archive)
+  twinwarp_add_layer(scripted DEPENDS twinwarp_late_archive twinwarp_table)
 endif()

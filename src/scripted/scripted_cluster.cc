@@ -172,6 +172,11 @@ void ScriptedCluster::start_nodes(const std::vector<NodeIndex>& nodes) {
     Machine& machine = machines_[node];
     const auto attach_service = [this, &machine](TwinService& service) {
       register_history_functions(service);
+      if (options_.has_voter_table) {
+        machine.table_store = std::make_unique<TableStore>(machine.disk);
+        machine.table = std::make_unique<VoterTable>(service, machine,
+                                                     *machine.table_store);
+      }
       if (!options_.has_late_archive) return;
       machine.late_archive =
           std::make_unique<LateArchive>(service, machine, machine.disk,
@@ -215,6 +220,8 @@ void ScriptedCluster::stop_nodes(const std::vector<NodeIndex>& nodes) {
     network_.detach_node(node);
     machines_[node].disk.drop_unsynced_writes();
     machines_[node].late_archive.reset();
+    machines_[node].table.reset();
+    machines_[node].table_store.reset();
     machines_[node].twin.reset();
     machines_[node].stub.reset();
   }
@@ -255,6 +262,7 @@ void ScriptedCluster::run_machine(NodeIndex node) {
   if (machine.twin) {
     if (is_tick_due) machine.twin->tick();
     if (machine.late_archive) machine.late_archive->tick();
+    if (machine.table) machine.table->tick();
     while (machine.twin->run_pending_work()) {
     }
   } else if (machine.stub) {

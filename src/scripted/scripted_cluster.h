@@ -12,6 +12,7 @@
 #include "late_archive/late_archive.h"
 #include "scripted/scripted_disk.h"
 #include "scripted/scripted_network.h"
+#include "table/voter_table.h"
 #include "twin/twin_node.h"
 
 // A cluster without any randomness, for tests that script each fault. Time
@@ -92,6 +93,9 @@ struct Machine : Clock {
   std::unique_ptr<Stub> stub;
   // Beside `twin`, with ClusterOptions::has_late_archive.
   std::unique_ptr<LateArchive> late_archive;
+  // Likewise with ClusterOptions::has_voter_table.
+  std::unique_ptr<TableStore> table_store;
+  std::unique_ptr<VoterTable> table;
 };
 
 struct ClusterOptions {
@@ -99,6 +103,7 @@ struct ClusterOptions {
   std::size_t memory_budget_bytes = std::size_t{512} << 20;
   pb::Settings settings = get_default_settings();
   bool has_late_archive = false;
+  bool has_voter_table = false;
   // Indexed by node; empty without zones.
   std::vector<std::string> zones = {};
 };

@@ -61,7 +61,8 @@ struct NodeStatistics {
 enum class ReplicatedTable : std::uint8_t {
   kScenarios,
   kLateArchive,
-  kSeriesClaims
+  kSeriesClaims,
+  kVoterTable
 };
 
 // The live twin as seen from any node. All calls and callbacks are on the

@@ -6,6 +6,7 @@
 #include <memory>
 #include <nlohmann/json.hpp>
 
+#include "api/access/area_limit.h"
 #include "api/admin/sustainability.h"
 #include "api/routes.h"
 #include "http/request_parsing.h"
@@ -94,6 +95,11 @@ void submit_changes_at(ApiContext& context, const RecentChanges& recent,
 
 void submit_changes(ApiContext& context, const RecentChanges& recent,
                     LiveChange change, const Responder& responder) {
+  if (const absl::Status status = check_area_limit(
+          responder.get_client()->token, *change.plant, change.readings);
+      !status.ok()) {
+    return responder.send_error(status);
+  }
   if (const std::optional<Time> time = change.time) {
     return submit_changes_at(context, recent, std::move(change), responder,
                              *time);

@@ -11,6 +11,7 @@
 
 #include "absl/strings/ascii.h"
 #include "absl/strings/numbers.h"
+#include "api/access/area_limit.h"
 #include "client/reading_json.h"
 #include "flow/admission_queue.h"
 #include "flow/overload_error.h"
@@ -229,6 +230,26 @@ void add_named_reading(const plant::PlantDefinition& plant,
     request.readings.push_back(reading);
     request.indexes.push_back(index);
   }
+}
+
+void apply_area_limit(const SharedToken& token,
+                      const plant::PlantDefinition& plant,
+                      IngestRequest& request) {
+  if (!has_area_limit(token)) return;
+  std::size_t kept_count = 0;
+  for (std::size_t position = 0; position < request.readings.size();
+       ++position) {
+    const SensorIndex sensor = request.readings[position].sensor;
+    if (may_write_sensor(token, plant, sensor)) {
+      request.readings[kept_count] = request.readings[position];
+      request.indexes[kept_count++] = request.indexes[position];
+    } else {
+      request.add_invalid(request.indexes[position],
+                          describe_area_refusal(*token, plant, sensor));
+    }
+  }
+  request.readings.resize(kept_count);
+  request.indexes.resize(kept_count);
 }
 
 absl::StatusOr<Quota::Reservation> ReadingAdmission::reserve_readings(

@@ -84,6 +84,11 @@ void add_named_reading(const plant::PlantDefinition& plant,
                        std::string_view sensor, Time time, const Value& value,
                        std::uint32_t sequence);
 
+// Replaces the readings that `token` may not write by refusals. Thread-safe.
+void apply_area_limit(const SharedToken& token,
+                      const plant::PlantDefinition& plant,
+                      IngestRequest& request);
+
 absl::Status validate_source_name(std::string_view source);
 
 // What a source that holds the commit point declares in a request's headers.

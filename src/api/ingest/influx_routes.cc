@@ -8,6 +8,7 @@
 #include <nlohmann/json.hpp>
 
 #include "absl/strings/str_split.h"
+#include "api/access/area_limit.h"
 #include "api/ingest/heartbeat_table.h"
 #include "api/ingest/series_claims.h"
 #include "api/request_guard.h"
@@ -17,6 +18,7 @@
 #include "formats/series/influx_series.h"
 #include "http/request_parsing.h"
 #include "ingest/sequence_assigner.h"
+#include "plant/definition/sensors.h"
 
 // The write endpoint of InfluxDB v2. Telegraf resends a batch in halves after
 // 413, repeats it after 401, 403, 429 or 5xx, and drops it after any other 4xx.
@@ -38,6 +40,7 @@ struct WriteEndpoint {
 
 struct WriteOptions {
   std::chrono::steady_clock::time_point header_time;
+  SharedToken token;
   std::string source;
   std::optional<Duration> max_disorder;
   bool is_compressed = false;
@@ -157,10 +160,13 @@ absl::StatusOr<ParsedWrite> parse_write_request(
     spdlog::warn("line protocol: {}", warning);
   ParsedWrite parsed{.ignored = lines.batch.ignored,
                      .unconfirmed_bindings = bindings.list_own_bindings()};
-  std::erase_if(parsed.unconfirmed_bindings, [](const SeriesBinding& binding) {
-    return binding.tag == kContestedTag;
+  std::erase_if(parsed.unconfirmed_bindings, [&](const SeriesBinding& binding) {
+    const auto sensor = plant::find_sensor(*plant, binding.sensor);
+    return binding.tag == kContestedTag ||
+           (sensor && !may_write_sensor(options.token, *plant, *sensor));
   });
   parsed.request = create_ingest_request(*plant, std::move(lines), options);
+  apply_area_limit(options.token, *plant, parsed.request);
   parsed.request.plant = plant;
   parsed.request.header_time = options.header_time;
   parsed.request.has_ignored_values = parsed.ignored.get_total_count() > 0;
@@ -310,6 +316,7 @@ absl::Status post_write(ApiContext& context,
         create_write_error(options.ok() ? now.status() : options.status()));
     return absl::OkStatus();
   }
+  options->token = request.token;
   options->header_time = request.header_time;
   options->format.context_monitor = &endpoint->context_monitor;
   options->format.arrival_time = *now;
@@ -333,6 +340,7 @@ void add_influx_routes(ApiContext& context, const TagMap& tag_map) {
        .max_body_bytes = kMaxIngestBodyBytes,
        .confirmation = Confirmation::kNone,
        .allows_late_execution = true,
+       .audit = Audit::kNone,
        .handler = [&context, endpoint](HttpRequest& request,
                                        const Responder& responder) {
          return post_write(context, endpoint, request, responder);

@@ -16,14 +16,18 @@ constexpr std::size_t kMaxInlineBodyBytes = 256 << 10;
 // Fails with kResourceExhausted if the decoded body exceeds `max_bytes`.
 absl::StatusOr<IngestRequest> decode_request(
     const std::string& body, std::string_view encoding, std::size_t max_bytes,
-    const plant::PlantDefinition& plant, std::size_t max_message_bytes) {
-  if (encoding == "identity")
-    return parse_readings_request(body, plant, max_message_bytes);
-  TWINWARP_ASSIGN_OR_RETURN(const std::string text,
-                            encoding == "zstd"
-                                ? inflate_zstd_bytes(body, max_bytes)
-                                : inflate_bytes(body, max_bytes));
-  return parse_readings_request(text, plant, max_message_bytes);
+    const plant::PlantDefinition& plant, std::size_t max_message_bytes,
+    const SharedToken& token) {
+  std::string inflated;
+  if (encoding != "identity") {
+    TWINWARP_ASSIGN_OR_RETURN(
+        inflated, encoding == "zstd" ? inflate_zstd_bytes(body, max_bytes)
+                                     : inflate_bytes(body, max_bytes));
+  }
+  absl::StatusOr<IngestRequest> request = parse_readings_request(
+      encoding == "identity" ? body : inflated, plant, max_message_bytes);
+  if (request.ok()) apply_area_limit(token, plant, *request);
+  return request;
 }
 
 absl::Status post_readings(ApiContext& context, HttpRequest& request,
@@ -66,16 +70,17 @@ absl::Status post_readings(ApiContext& context, HttpRequest& request,
       context.service.get_memory_account().get_budget_bytes() / 16;
   if (request.body.size() <= kMaxInlineBodyBytes) {
     auto parsed = decode_request(request.body, encoding, kMaxInlineBodyBytes,
-                                 *plant, max_message_bytes);
+                                 *plant, max_message_bytes, request.token);
     if (!absl::IsResourceExhausted(parsed.status())) {
       submit_request(std::move(parsed));
       return absl::OkStatus();
     }
   }
   context.ingest_workers.run_task(
-      [plant, body = std::move(request.body), encoding, max_message_bytes] {
+      [plant, body = std::move(request.body), encoding, max_message_bytes,
+       token = request.token] {
         return decode_request(body, encoding, kMaxIngestBodyBytes, *plant,
-                              max_message_bytes);
+                              max_message_bytes, token);
       },
       submit_request);
   return absl::OkStatus();
@@ -103,6 +108,7 @@ void add_ingest_routes(ApiContext& context) {
                             .max_body_bytes = kMaxIngestBodyBytes,
                             .confirmation = Confirmation::kNone,
                             .allows_late_execution = true,
+                            .audit = Audit::kNone,
                             .handler = bind_context(context, post_readings)});
   context.router.add_route({.method = "DELETE",
                             .pattern = "/v1/sources/{name}",

@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 
+#include "api/access/area_limit.h"
 #include "api/routes.h"
 #include "http/request_parsing.h"
 #include "ingest/series_claim_store.h"
@@ -8,9 +9,10 @@
 namespace twinwarp {
 namespace {
 
-// Omits the claims for sensors that `plant` lacks.
+// Omits the claims for sensors that `plant` lacks or `token` may not write.
 absl::StatusOr<pb::SeriesClaims> parse_series_claims(
-    const std::string& body, const plant::PlantDefinition& plant) {
+    const std::string& body, const plant::PlantDefinition& plant,
+    const SharedToken& token) {
   pb::SeriesClaims parsed;
   if (!parsed.ParseFromString(body) ||
       parsed.claims_size() > kMaxClaimsPerCall) {
@@ -31,7 +33,8 @@ absl::StatusOr<pb::SeriesClaims> parse_series_claims(
           "bytes and a form of at most one digit",
           quote_text(name), kMaxClaimTagBytes));
     }
-    if (plant::find_sensor(plant, name))
+    const auto sensor = plant::find_sensor(plant, name);
+    if (sensor && may_write_sensor(token, plant, *sensor))
       *claims.add_claims() = std::move(claim);
   }
   return claims;
@@ -41,7 +44,7 @@ absl::Status post_series_claims(ApiContext& context, HttpRequest& request,
                                 const Responder& responder) {
   TWINWARP_ASSIGN_OR_RETURN(
       const pb::SeriesClaims claims,
-      parse_series_claims(request.body, *context.get_plant()));
+      parse_series_claims(request.body, *context.get_plant(), request.token));
   context.service.claim_series(
       claims,
       responder.on_result<pb::SeriesClaims>(

@@ -130,6 +130,7 @@ void add_late_routes(ApiContext& context, LateArchive& archive) {
        .pattern = "/v1/late-pages",
        .max_body_bytes = 16 << 10,
        .allows_late_execution = true,
+       .audit = Audit::kNone,
        .handler = std::bind_front(read_late_pages, std::ref(archive))});
 }
 

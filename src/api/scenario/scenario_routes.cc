@@ -14,6 +14,7 @@
 #include "api/scenario/scenario_text.h"
 #include "api/scenario/threshold_json.h"
 #include "flow/overload_error.h"
+#include "http/access_control.h"
 #include "http/request_parsing.h"
 #include "model/revision/plant_source.h"
 #include "plant/definition/names.h"
@@ -135,6 +136,10 @@ void send_scenario_id(const Responder& responder,
 void submit_scenario_request(const ScenarioApi& api, const Responder& responder,
                              const SubmissionId& submission,
                              pb::ScenarioRequest request) {
+  if (const SharedToken& token = responder.get_client()->token;
+      token && request.planner().empty()) {
+    request.set_planner(token->name);
+  }
   const auto send_id = std::bind_front(send_scenario_id, responder);
   read_scenario_history(api.context, responder, std::move(request),
                         [=](pb::ScenarioRequest complete_request) {

@@ -8,53 +8,13 @@
 
 #include "cluster/settings.h"
 #include "placement/placement.h"
+#include "twin/voter_quorum.h"
 
 namespace twinwarp {
 namespace {
 
 constexpr Duration kCallTimeout = 2 * kSecond;
 constexpr Duration kRepairInterval = kSecond;
-
-// Counts the replies of the control nodes to one request. A replaced machine
-// may reply under its index, so success also requires that the epoch is
-// current.
-class Quorum {
- public:
-  Quorum(TwinService& twin, NodeIndex node_count, bool waits_for_all,
-         StatusCallback done)
-      : twin_(twin),
-        epoch_(twin.get_configuration().epoch()),
-        node_count_(node_count),
-        waits_for_all_(waits_for_all),
-        done_(std::move(done)) {}
-
-  void record_reply(bool is_local, bool is_success) {
-    ++reply_count_;
-    success_count_ += is_success ? 1 : 0;
-    has_local_success_ = has_local_success_ || (is_local && is_success);
-    const bool has_quorum =
-        has_local_success_ && success_count_ > node_count_ / 2;
-    const bool is_decided =
-        reply_count_ == node_count_ || (has_quorum && !waits_for_all_);
-    if (!is_decided || !done_) return;
-    if (has_quorum)
-      return twin_.confirm_epoch(epoch_, std::exchange(done_, nullptr));
-    std::exchange(done_, nullptr)(absl::UnavailableError(
-        fmt::format("only {} of the {} control nodes that store scenarios "
-                    "responded",
-                    success_count_, node_count_)));
-  }
-
- private:
-  TwinService& twin_;
-  std::uint64_t epoch_;
-  NodeIndex node_count_;
-  bool waits_for_all_;
-  StatusCallback done_;
-  NodeIndex reply_count_ = 0;
-  NodeIndex success_count_ = 0;
-  bool has_local_success_ = false;
-};
 
 }  // namespace
 
@@ -128,17 +88,16 @@ void ReplicatedStore::tick() {
 
 void ReplicatedStore::write_record(const pb::ScenarioRecord& record,
                                    StatusCallback done) {
-  const auto quorum =
-      std::make_shared<Quorum>(context_.twin, voters_.size(),
-                               /*waits_for_all=*/false, std::move(done));
+  const auto quorum = std::make_shared<VoterQuorum>(
+      context_.twin, QuorumRule::kLocalMajority, std::move(done));
   for (const NodeIndex node : voters_) {
-    const bool is_local = node == context_.twin.get_node_index();
     context_.twin.get_messenger().call_peer<pb::Empty>(
         node, Lane::kBulk, record, kCallTimeout,
-        [this, quorum, is_local](const absl::StatusOr<pb::Empty>& reply) {
+        [this, quorum, node](const absl::StatusOr<pb::Empty>& reply) {
           // Each quorum needs the scheduler's own disk.
-          if (is_local && !reply.ok()) context_.twin.probe_disk();
-          quorum->record_reply(is_local, reply.ok());
+          if (node == context_.twin.get_node_index() && !reply.ok())
+            context_.twin.probe_disk();
+          quorum->record_reply(node, reply.status());
         });
   }
 }
@@ -212,18 +171,17 @@ void ReplicatedStore::fence_stores(std::uint64_t epoch,
 
 void ReplicatedStore::fetch_indexes(bool is_complete, Callback<Indexes> done) {
   const auto indexes = std::make_shared<Indexes>();
-  const auto quorum = std::make_shared<Quorum>(
-      context_.twin, voters_.size(), /*waits_for_all=*/true,
+  const auto quorum = std::make_shared<VoterQuorum>(
+      context_.twin, QuorumRule::kLocalMajorityAfterAll,
       [indexes, done = std::move(done)](const absl::Status& status) {
         if (!status.ok()) return done(status);
         done(std::move(*indexes));
       });
   for (const NodeIndex node : voters_) {
-    const bool is_local = node == context_.twin.get_node_index();
     fetch_index(node, is_complete,
                 [=](absl::StatusOr<pb::ScenarioIndex> index) {
                   if (index.ok()) (*indexes)[node] = std::move(*index);
-                  quorum->record_reply(is_local, index.ok());
+                  quorum->record_reply(node, index.status());
                 });
   }
 }

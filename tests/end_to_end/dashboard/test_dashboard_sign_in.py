@@ -1,7 +1,5 @@
 """The dashboard of a cluster that requires tokens."""
 
-import signal
-
 import pytest
 
 from local_cluster import run_twinwarp
@@ -49,7 +47,6 @@ def test_revoked_token_asks_to_sign_in_again_on_the_same_page(cluster, browser):
     browser.wait_for_text("aside", "weld committed")
     options = ("--config", cluster.directory / "node-config.json", "--name=read")
     run_twinwarp("credentials", "revoke-token", *options)
-    cluster.signal_node(0, signal.SIGHUP)
 
     browser.wait_for_text(FORM_ERROR, "has been revoked")
     sign_in(browser, read_token(cluster, "plan"))

@@ -30,7 +30,7 @@ def test_concurrent_token_commands_all_take_effect(tmp_path, generated_plant, cl
     deployment = Deployment(tmp_path, generated_plant, cleanup, node_count=1)
 
     def run_credentials(arguments):
-        deployment.run_command("credentials", *arguments)
+        deployment.run_command("credentials", *arguments, "--offline")
 
     names = ["admin", "ingest", "plan", "read"]
     for trial in range(5):

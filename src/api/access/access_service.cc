@@ -1,0 +1,164 @@
+#include "api/access/access_service.h"
+
+#include <fmt/format.h>
+#include <simdjson.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <memory>
+
+#include "absl/strings/ascii.h"
+#include "absl/strings/str_join.h"
+#include "table/table_keys.h"
+
+namespace twinwarp {
+namespace {
+
+constexpr Duration kAuditWriteTimeout = 2500 * kMillisecond;
+// For Audit::kDespiteOutage.
+constexpr Duration kMaxAuditWait = 250 * kMillisecond;
+// Covers an outage that an operator has to end.
+constexpr Duration kAuditStatusTimeout = 10 * kMinute;
+// Each of the path, the query and the body is cut to this.
+constexpr std::size_t kMaxAuditTextBytes = 400;
+
+// Does not split a UTF-8 sequence.
+std::string_view cut_audit_text(std::string_view text) {
+  std::size_t size = std::min(text.size(), kMaxAuditTextBytes);
+  while (size > 0 && size < text.size() && (text[size] & 0xc0) == 0x80) --size;
+  return text.substr(0, size);
+}
+
+// Returns the query parameters and the start of the body.
+std::string summarize_request(const HttpRequest& request) {
+  std::string summary(cut_audit_text(
+      absl::StrJoin(request.query, "&", absl::PairFormatter("="))));
+  if (request.body.empty()) return summary;
+  std::string_view excerpt = cut_audit_text(request.body);
+  if (!simdjson::validate_utf8(excerpt) ||
+      std::ranges::any_of(excerpt, [](char character) {
+        return absl::ascii_iscntrl(character) &&
+               !absl::ascii_isspace(character);
+      })) {
+    excerpt = {};
+  }
+  if (!summary.empty()) summary += ' ';
+  summary += excerpt;
+  if (excerpt.size() < request.body.size())
+    summary += fmt::format("... ({} bytes)", request.body.size());
+  return summary;
+}
+
+// A node describes itself and its last known status also without the voters.
+bool needs_current_tokens(const Route& route) {
+  return route.method != "GET" || route.confirmation != Confirmation::kNone;
+}
+
+}  // namespace
+
+pb::TableRows AccessService::PendingEntry::create_rows() const {
+  pb::TableRows rows;
+  pb::TableRow& row = *rows.add_rows();
+  row.set_key(key);
+  row.set_version(entry.status() == 0 ? 1 : 2);
+  row.set_value(entry.SerializeAsString());
+  return rows;
+}
+
+AccessService::AccessService(TwinService& twin, const Clock& clock,
+                             VoterTable& table, TokenTable* tokens,
+                             std::uint64_t incarnation)
+    : twin_(twin),
+      clock_(clock),
+      table_(table),
+      tokens_(tokens),
+      incarnation_(incarnation) {
+  if (tokens != nullptr) lease_.emplace(twin, clock, table);
+}
+
+bool AccessService::needs_admission(const Route& route,
+                                    const HttpRequest& request) const {
+  return route.is_audited() ||
+         (request.token &&
+          (is_revoked(request.token) ||
+           (!lease_->is_valid() && needs_current_tokens(route))));
+}
+
+void AccessService::admit_request(
+    const Route& route, const HttpRequest& request, const Responder& responder,
+    const std::function<void(const Responder&)>& handle) {
+  if (is_revoked(request.token))
+    return responder.send_response(create_unknown_token_response());
+  std::optional<PendingEntry> pending;
+  Responder recording_responder = responder;
+  if (route.is_audited()) {
+    pending = create_entry(request);
+    recording_responder =
+        responder.add_status_listener(lifetime_.guard_callback(
+            std::bind_front(&AccessService::record_status, this, *pending)));
+  }
+  const bool tolerates_outage = route.audit == Audit::kDespiteOutage;
+  // Of the write and the renewal; 0 once the request is decided.
+  const auto step_count =
+      std::make_shared<int>((pending ? 1 : 0) + (request.token ? 1 : 0));
+  const auto decide = [=, this,
+                       token = request.token](const absl::Status& status) {
+    if (std::exchange(*step_count, 0) == 0) return;
+    if (is_revoked(token))
+      return recording_responder.send_response(create_unknown_token_response());
+    if (status.ok() || tolerates_outage) return handle(recording_responder);
+    recording_responder.send_error(absl::UnavailableError(
+        fmt::format("the control nodes must {} first: {}",
+                    pending ? "record the request" : "confirm the token",
+                    std::string(status.message()))));
+  };
+  const auto finish_step = [step_count, decide](const absl::Status& status) {
+    if (status.ok() && *step_count > 1) {
+      --*step_count;
+    } else {
+      decide(status);
+    }
+  };
+  if (tolerates_outage) {
+    table_.get_tasks().schedule_timer(kMaxAuditWait,
+                                      [decide] { decide(absl::OkStatus()); });
+  }
+  if (pending)
+    table_.write_rows(pending->create_rows(), kAuditWriteTimeout, finish_step);
+  if (request.token) lease_->renew_lease(finish_step);
+}
+
+void AccessService::record_request(const HttpRequest& request, int status) {
+  record_status(create_entry(request), status);
+}
+
+AccessService::PendingEntry AccessService::create_entry(
+    const HttpRequest& request) {
+  const Time time = twin_.get_cluster_time().value_or(clock_.get_wall_time());
+  PendingEntry pending{encode_key(
+      kAuditRowPrefix,
+      {static_cast<std::uint64_t>(time), incarnation_, ++entry_count_})};
+  pb::AuditEntry& entry = pending.entry;
+  entry.set_time(time);
+  if (request.token) entry.set_token_name(request.token->name);
+  entry.set_method(request.method);
+  entry.set_path(std::string(cut_audit_text(request.path)));
+  entry.set_summary(summarize_request(request));
+  entry.set_node(twin_.get_node_index());
+  return pending;
+}
+
+void AccessService::record_status(PendingEntry pending, int status) {
+  pending.entry.set_status(status);
+  // Clients repeat a request after 503, so an outage would accumulate retries.
+  table_.write_rows(
+      pending.create_rows(),
+      status == 503 ? kAuditWriteTimeout : kAuditStatusTimeout,
+      [status, entry = pending.entry](const absl::Status& result) {
+        if (result.ok() || status == 503) return;
+        spdlog::error("the audit log may lack status={} of {} {} by token={}",
+                      status, entry.method(), entry.path(), entry.token_name());
+      });
+}
+
+}  // namespace twinwarp

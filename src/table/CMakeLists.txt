@@ -1,0 +1,1 @@
+twinwarp_add_layer(table DEPENDS twinwarp_twin)

@@ -1,0 +1,288 @@
+"""Cluster-wide tokens, their areas, and the audit log."""
+
+import json
+import shutil
+import signal
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+import twinwarp
+from harness.client import Client, Endpoints
+from local_cluster import REPOSITORY, run_twinwarp, wait_until
+
+PLANT = REPOSITORY / "examples/body-and-paint.json"
+BODY_SENSOR = "underbody.current"
+PAINT_SENSOR = "booth.humidity"
+WHAT_IF = {"horizon": "1m", "changes": []}
+
+
+class Site:
+    def __init__(self, cluster):
+        self.cluster = cluster
+        self.credentials = cluster.directory / "credentials"
+
+    def run_credentials(self, *arguments, check=True):
+        config = ("--config", self.cluster.directory / "node-config.json")
+        return run_twinwarp("credentials", *arguments, *config, check=check)
+
+    def add_token(self, name, role, *options):
+        self.run_credentials("add-token", "--name", name, "--role", role, *options)
+
+    def get_endpoints(self, name):
+        token_file = self.credentials / f"tokens/{name}.token"
+        return Endpoints(self.cluster.urls, token_file, self.credentials / "ca.pem")
+
+    def connect(self, name, node=0):
+        return Client(self.get_endpoints(name), node)
+
+    def create_python_client(self, name):
+        endpoints = self.get_endpoints(name)
+        token = endpoints.token_file.read_text().strip()
+        return twinwarp.Client(
+            endpoints.urls, token=token, ca_file=str(endpoints.ca_file)
+        )
+
+    def post_readings(self, name, node=0, sensors=(BODY_SENSOR,)):
+        now = time.time_ns() + 5 * 10**9
+        readings = [{"sensor": x, "time": now, "value": 9} for x in sensors]
+        client = self.connect(name, node)
+        return client.send_request("POST", "/v1/readings", {"readings": readings})
+
+    def get_decided_status(self, name, node):
+        def attempt_request():
+            reply = self.post_readings(name, node)
+            return reply.is_decided and reply.status
+
+        return wait_until(attempt_request)
+
+    def read_audit_log(self, query="", node=0):
+        body = self.connect("admin", node).get_body("/v1/audit" + query)
+        return [json.loads(line) for line in body.splitlines()]
+
+    def back_up(self, directory):
+        options = self.get_endpoints("admin").get_credential_options()
+        run_twinwarp(
+            "backup", "--url", self.cluster.url, *options, "--output", directory
+        )
+
+
+@pytest.fixture
+def create_site(start_cluster):
+    def create_site(node_count):
+        return Site(start_cluster("--tls", plant=PLANT, node_count=node_count))
+
+    return create_site
+
+
+def test_token_commands_reach_every_node_without_the_file(create_site):
+    site = create_site(6)
+    # The nodes share the directory, and would read the change at a restart.
+    hashes_file = site.credentials / "token-hashes.json"
+    original_hashes = hashes_file.read_bytes()
+    site.add_token("line-3", "ingest")
+    site.run_credentials("revoke-token", "--name=ingest")
+    for node in range(6):
+        assert site.get_decided_status("line-3", node) == 200
+        assert site.post_readings("ingest", node).status == 401
+
+    # Node 5 is no voter. It is paused, and a voter loses its disk.
+    site.cluster.signal_node(5, signal.SIGSTOP)
+    site.cluster.kill_node(0)
+    site.cluster.erase_node_disk(0)
+    site.add_token("line-4", "ingest")
+    site.run_credentials("revoke-token", "--name=line-3")
+    hashes_file.write_bytes(original_hashes)
+    site.cluster.signal_node(5, signal.SIGCONT)
+    assert site.get_decided_status("line-3", 5) == 401
+    site.cluster.start_node(0)
+    wait_until(lambda: site.connect("read").send_request("GET", "/readyz").is_decided)
+    for node in (0, 5):
+        assert site.get_decided_status("ingest", node) == 401
+        assert site.get_decided_status("line-3", node) == 401
+        assert site.get_decided_status("line-4", node) == 200
+    paths = {entry["path"] for entry in site.read_audit_log()}
+    assert paths >= {"/v1/cluster", "/v1/tokens/line-3", "/v1/tokens/line-4"}
+
+    # A node that restarts alone knows the tokens from its own disk.
+    for node in range(6):
+        site.cluster.kill_node(node)
+    site.cluster.start_node(5)
+
+    def get_node_status(name):
+        return site.connect(name, 5).send_request("GET", "/v1/node").status
+
+    wait_until(lambda: get_node_status("line-4") == 200)
+    assert get_node_status("ingest") == 401
+
+
+def test_readings_do_not_wait_for_the_tokens_in_a_short_outage(create_site):
+    site = create_site(5)
+    assert site.get_decided_status("ingest", 4) == 200
+    for node in range(3):
+        site.cluster.signal_node(node, signal.SIGSTOP)
+    try:
+        # It fails after more than one interval between renewals of the lease.
+        client = site.connect("ingest", 4)
+        reply = client.send_request("DELETE", "/v1/sources/a", timeout=10)
+        assert reply.status == 503 and b"record the request" in reply.body
+        # The handler refuses this body, and needs no replica for that.
+        reply = site.connect("ingest", 4).send_request("POST", "/v1/readings", [])
+        assert reply.status == 400
+    finally:
+        for node in range(3):
+            site.cluster.signal_node(node, signal.SIGCONT)
+
+
+def test_area_limit_covers_each_ingest_route(create_site):
+    site = create_site(1)
+    site.add_token("paint", "ingest", "--area=paint", "--area=store")
+    reply = site.post_readings("paint", sensors=(BODY_SENSOR, PAINT_SENSOR))
+    assert (reply.status, reply.json["accepted"]) == (422, 1)
+    (refusal,) = reply.json["refused"]
+    assert refusal["index"] == 0 and 'area="body"' in refusal["message"]
+
+    client = site.connect("paint")
+    now = time.time_ns() + 5 * 10**9
+    lines = f"{PAINT_SENSOR} value=60 {now}\n{BODY_SENSOR} value=9 {now}\n"
+    reply = client.send_bytes("POST", "/api/v2/write", lines.encode(), {}, 5)
+    assert reply.json["accepted"] == 1
+    assert [entry["index"] for entry in reply.json["refused"]] == [1]
+    claims = site.connect("admin").get_body("/v1/series-claims")
+    assert BODY_SENSOR.encode() not in claims
+
+    for name, expected in (("to-framing", 403), ("body-store", 200)):
+        body = {"objects": {name: ["B1"]}}
+        assert client.send_request("POST", "/v1/inventory", body).status == expected
+    orders = {"orders": [{"id": "O1", "source": "floors", "sequence": 1}]}
+    assert client.send_request("POST", "/v1/orders", orders).status == 403
+
+
+def test_token_commands_name_the_cause_of_a_refusal(create_site):
+    site = create_site(1)
+    for arguments, cause in (
+        ("add-token --name=a --role=ingest --area=moon", 'area="moon" is not in'),
+        ("add-token --name=a --role=read --area=body", "only with role=ingest"),
+        ("add-token --name=../a --role=read", "must be 1 to 64 letters"),
+        ("add-token --name=read --role=read", "exists already"),
+        ("revoke-token --name=absent", "does not exist"),
+        ("revoke-token --name=admin", "the only token with role=admin"),
+    ):
+        result = site.run_credentials(*arguments.split(), check=False)
+        assert result.returncode == 1 and cause in result.stderr, arguments
+    assert not (site.credentials / "tokens/a.token").exists()
+
+    site.add_token("deputy", "admin")
+    site.run_credentials("revoke-token", "--name=admin")
+    site.add_token("admin", "admin")
+    tokens = json.loads(site.run_credentials("list-tokens").stdout)["tokens"]
+    assert [x["name"] for x in tokens] == ["admin", "deputy", "ingest", "plan", "read"]
+
+    site.cluster.kill_node(0)
+    result = site.run_credentials(
+        "revoke-token", "--name=read", "--timeout=1s", check=False
+    )
+    assert result.returncode == 1 and "may still be valid" in result.stderr
+
+
+def test_earlier_token_file_and_reload_still_work(create_site):
+    site = create_site(1)
+    site.run_credentials("add-token", "--name=erp", "--role=ingest", "--offline")
+    hashes_file = site.credentials / "token-hashes.json"
+    tokens = json.loads(hashes_file.read_text())["tokens"]
+    del tokens["ingest"]
+    hashes_file.write_text(json.dumps({"format": 1, "tokens": tokens}))
+    assert site.post_readings("erp").status == 401
+    site.cluster.signal_node(0, signal.SIGHUP)
+    wait_until(lambda: site.post_readings("erp").status == 200)
+    assert site.post_readings("ingest").status == 401
+    site.run_credentials("revoke-token", "--name=erp")
+    assert site.post_readings("erp").status == 401
+
+
+def test_revocation_ends_a_stream(create_site):
+    site = create_site(1)
+    admin = site.create_python_client("admin")
+    token = admin.add_token("board", "read")
+    (site.credentials / "tokens/board.token").write_text(token)
+    assert "board" in [token["name"] for token in admin.list_tokens()]
+    events = site.create_python_client("board").iterate_events(follow=True)
+    next(events)
+    admin.revoke_token("board")
+    with pytest.raises(twinwarp.ApiError, match="not known"):
+        list(events)
+
+
+def test_audit_log_names_each_modifying_request_and_planner(create_site):
+    site = create_site(1)
+    site.add_token("alice", "plan")
+    start = site.read_audit_log()[-1]["time"]
+    admin, alice = site.connect("admin"), site.connect("alice")
+    assert site.post_readings("ingest").status == 200
+    admin.send_until_decided("PATCH", "/v1/settings", {"retention": "2h"})
+    admin.send_until_decided("POST", "/v1/changes", {"changes": "é" * 1000})
+    for planner, fields in (("alice", {}), ("bob", {"planner": "bob"})):
+        reply = alice.send_until_decided("POST", "/v1/scenarios", WHAT_IF | fields)
+        scenario = alice.get_json("/v1/scenarios/" + reply.json["id"])
+        assert scenario["request"]["planner"] == planner
+
+    entries = [x for x in site.read_audit_log(f"?from={start}") if x["status"] != 503]
+    assert [(x["token"], x["method"], x["path"], x["status"]) for x in entries] == [
+        ("admin", "PATCH", "/v1/settings", 200),
+        ("admin", "POST", "/v1/changes", 400),
+        *[("alice", "POST", "/v1/scenarios", 202)] * 2,
+    ]
+    assert entries[0]["summary"] == '{"retention": "2h"}'
+    assert entries[1]["summary"].endswith("... (6015 bytes)")
+    interval = [twinwarp.parse_time(x) for x in (start, entries[0]["time"])]
+    python_client = site.create_python_client("admin")
+    assert list(python_client.iterate_audit_log(*interval))[-1] == entries[0]
+
+
+def test_restore_keeps_tokens_revocations_and_the_whole_log(create_site, tmp_path):
+    site = create_site(1)
+    hashes_file = site.credentials / "token-hashes.json"
+    original_hashes = hashes_file.read_bytes()
+    commit_point = site.connect("admin").get_commit_point()
+    site.back_up(tmp_path)
+    site.add_token("paint", "ingest", "--area=paint")
+    site.run_credentials("revoke-token", "--name=ingest")
+    hashes_file.write_bytes(original_hashes)
+
+    def close_sources(first_index):
+        client = site.connect("admin")
+        for index in range(first_index, 600, 20):
+            client.send_until_decided("DELETE", f"/v1/sources/source-{index}")
+
+    with ThreadPoolExecutor(20) as pool:
+        list(pool.map(close_sources, range(20)))
+    expected = site.read_audit_log()
+    assert len({x["path"] for x in expected if x["method"] == "DELETE"}) == 601
+    site.back_up(tmp_path)
+    site.cluster.kill_node(0)
+    site.cluster.erase_node_disk(0)
+    run_twinwarp(
+        *("restore", "--config", site.cluster.directory / "node-config.json"),
+        *("--node=0", "--backup", tmp_path, "--label=1", "--at", commit_point),
+    )
+    site.cluster.start_node(0)
+    assert site.read_audit_log() == expected
+    assert site.get_decided_status("ingest", 0) == 401
+    assert site.get_decided_status("paint", 0) == 422
+
+    # New credentials replace all tokens.
+    old_token = (site.credentials / "tokens/paint.token").read_text()
+    hashes_file.unlink()
+    shutil.rmtree(site.credentials / "tokens")
+    site.run_credentials("create")
+    (site.credentials / "tokens/paint.token").write_text(old_token)
+    site.cluster.signal_node(0, signal.SIGHUP)
+    wait_until(lambda: site.post_readings("paint").status == 401)
+
+
+def test_cluster_without_tokens_has_an_audit_log(cluster):
+    cluster.send_until_decided("DELETE", "/v1/sources/gateway")
+    output = run_twinwarp("query", "--audit", "--url", cluster.urls[3]).stdout
+    entry = json.loads(output.splitlines()[-1])
+    assert (entry["token"], entry["path"]) == (None, "/v1/sources/gateway")
