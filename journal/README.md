@@ -140,6 +140,7 @@ describes the code of its time. The [docs](../docs) describe the present.
 - [Inventories and manual corrections](inventory.md)
 - [Thresholds](thresholds.md)
 - [Due dates](due-dates.md)
+- [Losses by cause](losses.md)
 - [The speed of the plant's event handler](plant-handler-speed.md)
 - [Loading the large plant](plant-loading.md)
 - [The generated reference plant](reference-plant.md)

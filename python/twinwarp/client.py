@@ -160,6 +160,21 @@ class Client:
         target = _build_target("kpis", "stations", from_=start, to=end, step=step)
         return self._read_interval(target)["rows"]
 
+    def get_losses(
+        self,
+        start: Instant,
+        end: Instant,
+        *,
+        area: Optional[str] = None,
+        station: Optional[str] = None,
+        limit: Optional[int] = None,
+    ) -> dict[str, Any]:
+        """Returns the `causes` of the waits of all stations, an area or a station."""
+        target = _build_target(
+            "losses", from_=start, to=end, area=area, object=station, limit=limit
+        )
+        return self._read_interval(target)
+
     def get_trend(
         self, sensor: str, start: Instant, end: Instant, step: str
     ) -> dict[str, Any]:

@@ -1,6 +1,7 @@
 #include <nlohmann/json.hpp>
 
 #include "api/query/kpi_reader.h"
+#include "api/query/loss_routes.h"
 #include "api/routes.h"
 #include "base/record_codec.h"
 #include "http/request_parsing.h"
@@ -68,6 +69,7 @@ absl::Status get_kpis(ApiContext& context, HttpRequest& request,
 }  // namespace
 
 void add_kpi_routes(ApiContext& context) {
+  add_loss_routes(context);
   add_station_kpi_routes(context);
   register_snapshot_function(
       context, "kpis",

@@ -1,6 +1,11 @@
 """The dashboard's answers for planners."""
 
+import re
+
+from end_to_end.api import test_losses as losses
 from end_to_end.what_if import test_what_if_due_dates as due_dates
+
+SLOW_LINE = losses.create_line("90s")
 
 
 def test_forecast_lists_late_orders(start_cluster, browser):
@@ -11,3 +16,12 @@ def test_forecast_lists_late_orders(start_cluster, browser):
     browser.click_control("What-if")
     text = browser.wait_for_text("[aria-label='Orders']", "1 of the 2 orders")
     assert "V2" in text and "V1" not in text
+
+
+def test_pareto_chart_names_the_slow_station(start_cluster, browser):
+    cluster = start_cluster("--initial-downtime", "1h", plant=SLOW_LINE, node_count=1)
+    losses.wait_for_catch_up(cluster)
+    browser.open_page(cluster.url)
+    browser.click_control("Find the causes")
+    text = browser.wait_for_text("[aria-label='Losses by cause']", "Cumulative")
+    assert re.search(r"Cumulative\s+s3\s", text)

@@ -87,6 +87,7 @@ def list_requests(plant, at):
         ("/v1/objects/{name}", "gun", "consistency=speculative"),
         ("/v1/readings", "", f"sensor=weld.status&{interval}"),
         ("/v1/kpis/stations", "", interval),
+        ("/v1/losses", "", f"area=annex&{interval}"),
         ("/v1/sensors/{name}/trend", "weld.status", interval),
         ("/v1/late-readings", "", f"sensor=weld.status&{interval}"),
         ("/v1/alarms", "", f"area=annex&{instant}"),

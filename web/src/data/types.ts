@@ -255,6 +255,19 @@ export interface Estimate<T = number | null> extends Interval<T> {
   difference?: Interval<T>;
 }
 
+export interface LossReport {
+  from: string;
+  to: string;
+  starved_seconds: number;
+  blocked_seconds: number;
+  causes: {
+    object: string;
+    down_seconds: number;
+    starved_seconds: number;
+    blocked_seconds: number;
+  }[];
+}
+
 export interface Bottleneck {
   object: string | null;
   probability: number;

@@ -26,6 +26,7 @@ import {
 } from "./correction_cards";
 import { DiagnosticsCard } from "./diagnostics_card";
 import { KpiPanel } from "./kpi_panel";
+import { LossCard } from "./loss_card";
 import { createMapState, type MapState } from "./map_state";
 import { ObjectPanel } from "./object_panel";
 import type { Area, PlantGeometry } from "./plant_geometry";
@@ -234,6 +235,7 @@ export function PlantView(props: {
               selection={selection}
             />
             <KpiPanel area={areaName} selection={selection} />
+            <LossCard area={areaName} selection={selection} />
             {!areaName && <DiagnosticsCard selection={selection} />}
             {!areaName && !selection.time && <InventoryCard />}
           </>
