@@ -141,6 +141,7 @@ describes the code of its time. The [docs](../docs) describe the present.
 - [Thresholds](thresholds.md)
 - [Due dates](due-dates.md)
 - [Losses by cause](losses.md)
+- [Sensitivity and goal seeking](studies.md)
 - [The speed of the plant's event handler](plant-handler-speed.md)
 - [Loading the large plant](plant-loading.md)
 - [The generated reference plant](reference-plant.md)

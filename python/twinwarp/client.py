@@ -310,7 +310,7 @@ class Client:
         """Returns the ID. Requires `horizon`, `window` or the option `shift`.
 
         `alternatives` has the changes of each by name. `options` are further
-        fields of the request, such as `replications` or `sweep`.
+        fields of the request, such as `replications`, `sensitivity` or `search`.
         """
         request: dict[str, Any] = {"changes": list(changes)} | options
         if horizon is not None:

@@ -30,6 +30,7 @@ Result get_or_throw(absl::StatusOr<Result> result) {
 // Each function adds subcommands to `app` and is defined in the file named
 // after them.
 void add_bench_commands(CLI::App& app);
+void add_losses_command(CLI::App& app);
 void add_events_command(CLI::App& app);
 void add_feed_command(CLI::App& app);
 void add_import_command(CLI::App& app);

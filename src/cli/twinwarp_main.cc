@@ -24,6 +24,7 @@ int main(int argc, char** argv) {
     twinwarp::add_mqtt_bridge_command(app);
     twinwarp::add_status_command(app);
     twinwarp::add_query_command(app);
+    twinwarp::add_losses_command(app);
     twinwarp::add_events_command(app);
     twinwarp::add_change_command(app);
     twinwarp::add_orders_command(app);

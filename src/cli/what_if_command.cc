@@ -124,6 +124,31 @@ json parse_sweep(const std::string& text) {
   return sweep;
 }
 
+json parse_sensitivity(const std::string& text) {
+  constexpr std::string_view kUsage = "[AREA:]PARAMETER=VALUE";
+  const auto [name, value] = split_argument(text, "=", kUsage);
+  json question = {{"parameter", name},
+                   {"value", parse_parameter_value(value)}};
+  if (name.find(':') != std::string::npos) {
+    std::tie(question["area"], question["parameter"]) =
+        split_argument(name, ":", kUsage);
+  }
+  return question;
+}
+
+json parse_search(const std::string& text) {
+  constexpr std::string_view kUsage = "OBJECT:PARAMETER=MIN..MAX@PROBABILITY";
+  const auto [name, value] = split_argument(text, "=", kUsage);
+  const auto [object, parameter] = split_argument(name, ":", kUsage);
+  const auto [range, probability] = split_argument(value, "@", kUsage);
+  const auto [min, max] = split_argument(range, "..", kUsage);
+  return {{"object", object},
+          {"parameter", parameter},
+          {"min", parse_value(min)},
+          {"max", parse_value(max)},
+          {"probability", parse_value(probability)}};
+}
+
 json parse_window(const std::string& text) {
   const auto [from, to] =
       split_argument(text, text.find('/') == std::string::npos ? "-" : "/",
@@ -365,6 +390,17 @@ void add_request_options(CLI::App& group, WhatIfOptions& options) {
   add_parsed_option(group, options, "sweep", parse_sweep,
                     "Compare values, as in store:capacity=20,30,40, or times, "
                     "as in booth:stop_for=45m@08:00,13:00");
+  add_parsed_option(group, options, "sensitivity", parse_sensitivity,
+                    "[AREA:]PARAMETER=VALUE, as in cycle_time=*0.9: rank the "
+                    "objects by the jobs that this change gains");
+  // --search filters --list.
+  group.add_option_function<std::string>(
+      "--seek",
+      [&options](const std::string& text) {
+        options.fields["search"] = parse_search(text);
+      },
+      "OBJECT:PARAMETER=MIN..MAX@PROBABILITY, as in body:overtime=0s..2h@0.9: "
+      "find the least costly value that meets --target");
   add_field_option<std::string>(
       group, options, "rank-by",
       "The KPI that ranks alternatives; default: job_count");

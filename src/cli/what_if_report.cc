@@ -314,8 +314,31 @@ std::string format_comparison(const json& result, const json& area,
   return text;
 }
 
+std::string format_sensitivity(const json& entries) {
+  constexpr std::size_t kMaxRowCount = 20;
+  TextTable rows = {{"object", "jobs gained", "replications", "confirmed"}};
+  for (const json& entry : entries) {
+    if (rows.size() > kMaxRowCount) break;
+    rows.push_back({format_text(entry["object"]),
+                    format_estimate(entry["gain"]),
+                    entry["replication_count"].dump(),
+                    entry["is_confirmed"] ? "yes" : "no"});
+  }
+  return format_table(rows);
+}
+
+std::string format_search(const json& search) {
+  const json& value = search["value"];
+  if (value.is_null())
+    return "no value meets the target; the figures are for the costliest\n";
+  return fmt::format("least costly value: {}, {}confirmed on fresh seeds\n",
+                     value.is_string() ? format_text(value) : value.dump(),
+                     search["is_confirmed"] ? "" : "not ");
+}
+
 std::string format_findings(const json& result) {
   std::string text;
+  if (result.contains("search")) text += format_search(result["search"]);
   if (has_settling(result)) {
     text += fmt::format(
         "the effect has {}settled; jobs of difference still in the plant: {}\n",
@@ -371,6 +394,8 @@ std::string format_what_if(const json& scenario) {
   if (const int count = result.value("estimated_object_count", 0); count > 0)
     text += fmt::format("objects with parameters estimated from readings: {}\n",
                         count);
+  if (result.contains("sensitivity"))
+    return text + format_sensitivity(result["sensitivity"]);
   text += result.contains("alternatives")
               ? format_comparison(result, area, request["rank_by"])
               : format_kpi_table(result, area) + format_findings(result);

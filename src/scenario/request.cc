@@ -222,7 +222,8 @@ void set_default_sample_interval(const plant::PlantDefinition& definition,
 
 void apply_request_defaults(const plant::PlantDefinition& definition,
                             std::uint64_t seed, pb::ScenarioRequest& request) {
-  if (!request.has_seed()) request.set_seed(seed);
+  if (!request.has_seed())
+    request.set_seed(seed + request.study().seed_offset());
   if (!request.has_replication_count()) request.set_replication_count(1);
   set_default_sample_interval(definition, request);
 }
@@ -344,6 +345,10 @@ std::uint32_t count_runs(const pb::ScenarioRequest& request) {
          count_runs_per_replication(request);
 }
 
+std::uint32_t count_repetitions(const pb::ScenarioRequest& request) {
+  return request.settling().repetition_count() + request.study().stage_index();
+}
+
 std::uint32_t count_initial_replications(const pb::ScenarioRequest& request) {
   return request.has_precision()
              ? std::min(request.replication_count(), kInitialReplicationCount)
@@ -357,6 +362,7 @@ pb::RunSpecification specify_run(const pb::ScenarioRequest& request,
   *run.mutable_request() = select_alternative(
       request, std::max(static_cast<int>(run_index % stride) - 1, 0));
   run.mutable_request()->clear_window_start_totals();
+  run.mutable_request()->clear_study();
   run.mutable_request()->set_seed(request.seed() + run_index / stride);
   run.set_is_baseline(run_index % stride == 1);
   if (!run.is_baseline() || request.plant_delta().empty()) return run;

@@ -101,6 +101,8 @@ std::string get_simulated_id(const pb::ScenarioRequest& request,
 // and by the later alternatives.
 std::uint32_t count_runs_per_replication(const pb::ScenarioRequest& request);
 std::uint32_t count_runs(const pb::ScenarioRequest& request);
+// Returns how many earlier requests with the same ID this one has replaced.
+std::uint32_t count_repetitions(const pb::ScenarioRequest& request);
 // Returns the number of replications that start regardless of any result.
 std::uint32_t count_initial_replications(const pb::ScenarioRequest& request);
 

@@ -7,6 +7,7 @@
 
 #include "api/scenario/scenario_question.h"
 #include "api/scenario/scenario_text.h"
+#include "api/scenario/study_json.h"
 #include "api/scenario/threshold_json.h"
 #include "http/request_parsing.h"
 #include "model/revision/plant_edit.h"
@@ -14,6 +15,7 @@
 #include "plant/definition/names.h"
 #include "scenario/extension.h"
 #include "scenario/request.h"
+#include "scenario/study.h"
 
 namespace twinwarp {
 namespace {
@@ -24,7 +26,7 @@ using nlohmann::json;
 constexpr std::array<std::string_view, 3> kEngineNames = {"auto", "sequential",
                                                           "time_warp"};
 
-// For a request with a precision.
+// For a request with a precision or a study.
 constexpr std::uint32_t kDefaultMaxReplicationCount = 30;
 
 absl::Status parse_target(const json& object, pb::ScenarioTarget& target) {
@@ -60,7 +62,9 @@ void parse_experiment(FieldParser& fields, pb::ScenarioRequest& request) {
   }
   request.set_replication_count(
       fields.parse_integer("replications", 1, kMaxReplicationCount)
-          .value_or(request.has_precision() ? kDefaultMaxReplicationCount : 1));
+          .value_or(request.has_precision() || request.has_study()
+                        ? kDefaultMaxReplicationCount
+                        : 1));
   const std::string parameters =
       fields.parse_string("parameters").value_or("estimated");
   if (parameters != "estimated" && parameters != "modeled")
@@ -73,6 +77,8 @@ void parse_experiment(FieldParser& fields, pb::ScenarioRequest& request) {
                                                 : is_comparison);
   if (is_comparison && !request.includes_baseline())
     fields.refuse_field("baseline", "true with alternatives or sweep");
+  if (request.has_study() && request.includes_baseline())
+    fields.refuse_field("baseline", "false with sensitivity or search");
 }
 
 void parse_execution(FieldParser& fields, pb::ScenarioRequest& request) {
@@ -130,6 +136,7 @@ json describe_request(const pb::ScenarioRequest& request) {
   }
   for (const pb::ScenarioThreshold& threshold : request.thresholds())
     description["thresholds"].push_back(describe_threshold(threshold));
+  add_study_question(request, description);
   if (!request.has_target()) return description;
   const pb::ScenarioTarget& target = request.target();
   json& bounds = description["target"] = {{"kpi", target.kpi()}};
@@ -259,7 +266,8 @@ absl::StatusOr<pb::ScenarioRequest> parse_scenario_request(
                                   "alternatives",   "sweep",
                                   "rank_by",        "parameters",
                                   "plant_scenario", "plant_differences",
-                                  "precision",      "thresholds"});
+                                  "precision",      "thresholds",
+                                  "sensitivity",    "search"});
   if (object.value("plant", json()) != nullptr)
     fields.refuse_field("plant", "the object of a plant file");
   if (fields.parse_string("plant_scenario") == "")
@@ -281,8 +289,10 @@ absl::StatusOr<pb::ScenarioRequest> parse_scenario_request(
   const plant::Schedule schedule = resolve_main_schedule(
       plant, overrides, simulated, object.value("changes", json()));
   TWINWARP_RETURN_IF_ERROR(parse_question(schedule, fields, request));
+  TWINWARP_RETURN_IF_ERROR(parse_study(simulated, fields, request));
   if (const auto shift = fields.parse_string("shift"))
     extend_shift_window(plant, overrides, simulated, *shift, request);
+  if (request.has_study()) request.clear_alternatives();
   TWINWARP_RETURN_IF_ERROR(resolve_clock_times(schedule, request));
   if (const json* const precision =
           fields.find_field("precision", &json::is_object, "an object")) {
@@ -303,9 +313,11 @@ absl::StatusOr<pb::ScenarioRequest> parse_scenario_request(
                                   !request.has_window_start() &&
                                   edit.delta.empty());
   TWINWARP_RETURN_IF_ERROR(validate_request(simulated, request));
-  set_selected_objects(simulated, request);
   extend_horizon(simulated, schedule, request);
-  request.set_question(format_question(request));
+  if (request.has_study())
+    TWINWARP_RETURN_IF_ERROR(prepare_first_stage(request));
+  set_selected_objects(simulated, request);
+  request.set_question(format_question(restore_submitted_request(request)));
   return request;
 }
 
@@ -317,7 +329,8 @@ json describe_scenario(const pb::ScenarioRecord& record) {
       {"consistency", "speculative"},
       {"progress", record.progress()},
       {"submitted_at", format_time(record.request().submit_time())},
-      {"request", describe_request(record.request())},
+      {"request",
+       describe_request(restore_submitted_request(record.request()))},
       {"execution",
        {{"sequential_run_count", execution.sequential_run_count()},
         {"time_warp_run_count", execution.time_warp_run_count()},

@@ -11,6 +11,7 @@
 #include "absl/strings/ascii.h"
 #include "api/scenario/due_order_json.h"
 #include "api/scenario/scenario_text.h"
+#include "api/scenario/study_json.h"
 #include "api/scenario/threshold_json.h"
 #include "scenario/request.h"
 #include "scenario/run/run_result.h"
@@ -18,6 +19,7 @@
 #include "scenario/statistics/settling.h"
 #include "scenario/statistics/statistics.h"
 #include "scenario/store/result_reader.h"
+#include "scenario/study.h"
 
 namespace twinwarp {
 namespace {
@@ -133,6 +135,7 @@ class ResultDescriber {
       description["is_settled"] = are_alternatives_settled(result_);
     if (!request_.alternatives().empty())
       description["alternatives"] = describe_alternatives(area);
+    add_study_result(request_, result_, description);
     return description;
   }
 
@@ -408,7 +411,7 @@ class ResultDescriber {
 json describe_result(const plant::PlantDefinition& plant,
                      const pb::ScenarioRecord& record,
                      std::optional<plant::AreaIndex> area) {
-  if (record.result().empty()) return nullptr;
+  if (record.result().empty() || is_screening(record.request())) return nullptr;
   return ResultDescriber(plant, record).describe_result(area);
 }
 

@@ -8,6 +8,7 @@
 
 #include "base/time.h"
 #include "http/http.h"
+#include "scenario/study.h"
 #include "scenario/window.h"
 
 namespace twinwarp {
@@ -59,10 +60,24 @@ std::vector<std::string> format_change_list(const std::string& changes) {
   return texts;
 }
 
+std::string format_study(const pb::Study& study) {
+  const json question = json::parse(study.question());
+  const auto format_field = [&](const char* name) {
+    return format_change_value(question[name]);
+  };
+  const std::string scope = format_change(question);
+  return fmt::format(
+      "{}{}{} {}", study.has_search() ? "search " : "sensitivity to ",
+      scope.empty() ? "" : scope + ", ", format_field("parameter"),
+      study.has_search() ? format_field("min") + " to " + format_field("max")
+                         : format_field("value"));
+}
+
 std::vector<std::string> format_changes(const pb::ScenarioRequest& request) {
   std::vector<std::string> texts = format_change_list(request.changes());
   texts.insert(texts.begin(), request.plant_differences().begin(),
                request.plant_differences().end());
+  if (request.has_study()) texts.push_back(format_study(request.study()));
   const char* prefix = "either ";
   for (pb::ScenarioAlternative alternative : request.alternatives()) {
     alternative.clear_name();
@@ -104,7 +119,8 @@ std::string format_alternative(const pb::ScenarioAlternative& alternative) {
 }
 
 json describe_request_text(const pb::ScenarioRequest& request) {
-  const std::vector<std::string> changes = format_changes(request);
+  const std::vector<std::string> changes =
+      format_changes(restore_submitted_request(request));
   std::string title = request.name();
   if (title.empty()) title = fmt::to_string(fmt::join(changes, "; "));
   if (title.empty()) title = format_period(request) + " without changes";

@@ -11,6 +11,7 @@
 #include "scenario/extension.h"
 #include "scenario/membership.h"
 #include "scenario/request.h"
+#include "scenario/study.h"
 
 namespace twinwarp {
 namespace {
@@ -95,13 +96,15 @@ void ScenarioJob::restore_progress(const pb::ScenarioRecord& record) {
 
 std::string ScenarioJob::get_result_key(std::uint32_t run_index) const {
   return fmt::format("{}/{}/{}", get_request().id(),
-                     get_request().settling().repetition_count(), run_index);
+                     count_repetitions(get_request()), run_index);
 }
 
 void ScenarioJob::inherit_result(const ScenarioJob& previous) {
-  inherited_request_ = previous.get_request();
-  result_ = previous.result_;
-  area_series_ = previous.area_series_;
+  if (!get_request().has_study()) {
+    inherited_request_ = previous.get_request();
+    result_ = previous.result_;
+    area_series_ = previous.area_series_;
+  }
   start_time_ = previous.start_time_;
   *record_.mutable_execution() = previous.record_.execution();
   record_.set_is_started(true);
@@ -482,6 +485,9 @@ pb::ScenarioRecord ScenarioJob::copy_record(
                       std::ldexp(1 - record_.progress() / 2,
                                  -static_cast<int>(plan.repetition_count())));
   }
+  if (get_request().has_study() && get_state() != pb::ScenarioRecord::DONE)
+    copy.set_progress(compute_study_progress(get_request(), copy.progress()));
+  if (is_screening(get_request())) return copy;
   if (detail >= pb::ScenarioRead::RESULT) copy.set_result(result_);
   if (detail >= pb::ScenarioRead::AREA_SERIES)
     copy.set_area_series(area_series_);
@@ -681,14 +687,15 @@ void ScenarioJob::complete_aggregation(ResultCollector::Update& update) {
     // The request then states the extension that reproduces the result.
     if (update.is_settled && get_request().has_settling())
       record_.mutable_request()->mutable_settling()->clear_is_extensible();
-    repetition_ = lengthen_extension(get_request());
+    repetition_ = is_screening(get_request())
+                      ? advance_study(get_request(), result_)
+                      : lengthen_extension(get_request());
     if (!repetition_) finish_job(pb::ScenarioRecord::DONE);
   } else if (update.saved_record) {
     is_progress_requested_ = false;
     progress_record_ = record_;
     progress_record_->MergeFrom(*update.saved_record);
-    progress_record_->set_repetition_count(
-        get_request().settling().repetition_count());
+    progress_record_->set_repetition_count(count_repetitions(get_request()));
     progress_record_->set_model_version(context_.twin.get_model().version);
   }
 }

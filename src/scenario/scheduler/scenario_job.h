@@ -33,7 +33,7 @@ class ScenarioJob {
   // has all replications itself.
   void inherit_result(const ScenarioJob& previous);
   // Present once all runs are complete, if the job must be replaced by one for
-  // this request, which has a longer extension.
+  // this request, which has a longer extension or is the next stage.
   const std::optional<pb::ScenarioRequest>& get_repetition() const {
     return repetition_;
   }

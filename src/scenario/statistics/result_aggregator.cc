@@ -68,7 +68,10 @@ std::size_t count_total_rows(const pb::ScenarioRequest& request,
 
 std::size_t count_sample_bytes(const pb::ScenarioRequest& request,
                                std::size_t area_count) {
-  return count_total_rows(request, area_count) * request.replication_count() *
+  // The last stage of a study may have the most.
+  return count_total_rows(request, area_count) *
+         std::max(request.replication_count(),
+                  request.study().replication_count()) *
          3 * kMetricNames.size() * sizeof(float);
 }
 

@@ -25,3 +25,22 @@ def test_pareto_chart_names_the_slow_station(start_cluster, browser):
     browser.click_control("Find the causes")
     text = browser.wait_for_text("[aria-label='Losses by cause']", "Cumulative")
     assert re.search(r"Cumulative\s+s3\s", text)
+
+
+def test_form_runs_both_studies(start_cluster, browser):
+    browser.open_page(start_cluster(plant=SLOW_LINE, node_count=1).url)
+    browser.click_control("What-if")
+    browser.enter_text("[name='replications']", "2")
+    browser.select_option("[name='study']", "sensitivity")
+    browser.select_option("[name$='kind']", "cycle_time")
+    browser.enter_text("[name$='value']", "*0.9")
+    browser.click_control("Run")
+    text = browser.wait_for_text(".scenario-details", "Jobs gained")
+    assert re.search(r"Replications\s+s3\s+\+3\d", text)
+
+    browser.select_option("[name='study']", "search")
+    browser.enter_text(".settings [name='target']", "1000")
+    browser.enter_text("[name$='target']:not(.settings *)", "s3")
+    browser.enter_text("[name$='value']", "60s..90s")
+    browser.click_control("Run")
+    browser.wait_for_text(".scenario-details", "none in this range")

@@ -347,7 +347,20 @@ export interface Alternative extends Outcome {
   difference_from_best: Interval;
 }
 
+export interface SearchAnswer extends Probability {
+  /** Null if no value meets the target. */
+  value: string | number | null;
+  is_confirmed: boolean;
+}
+
 export interface ScenarioResult extends Outcome {
+  search?: SearchAnswer;
+  sensitivity?: {
+    object: string;
+    gain: Interval;
+    replication_count: number;
+    is_confirmed: boolean;
+  }[];
   from: string;
   to: string;
   replication_count: number;

@@ -35,6 +35,8 @@ const DEFAULT_SETTINGS = {
   parameters: "estimated",
   target: "",
   thresholds: "",
+  study: "",
+  probability: "0.9",
 };
 
 export type ChangeFields = typeof EMPTY_CHANGE;
@@ -50,8 +52,11 @@ export function allowsPrecision({
   replications,
   target,
   thresholds,
+  study,
 }: Settings): boolean {
-  return Number(replications) >= 5 && (target + thresholds).trim() === "";
+  return (
+    Number(replications) >= 5 && (target + thresholds + study).trim() === ""
+  );
 }
 
 /** Returns `defaults` with the strings that `source` has under the same keys. */

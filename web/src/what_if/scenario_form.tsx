@@ -194,6 +194,17 @@ export function ScenarioForm(props: {
             ["modeled", "As modeled"],
           ]}
         />
+        <SelectField
+          {...bindField("study", "For the first change")}
+          options={[
+            ["", "Simulate it"],
+            ["sensitivity", "Rank the objects of an area or the plant by gain"],
+            ["search", "Find the least costly value, as in 0s..2h"],
+          ]}
+        />
+        {fields.study === "search" && (
+          <TextField {...bindField("probability", "Chance of the target")} />
+        )}
         {fields.changes.map((change, index) => (
           <ChangeEditor
             names={props.names}

@@ -81,8 +81,9 @@ export class RequestBuilder {
   buildRequest(fields: FormFields): object {
     const period = this.readPeriod(fields.horizon.trim());
     this.hasWindow = !("horizon" in period);
+    const study = this.readStudy(fields);
     for (const index of fields.changes.keys())
-      this.addChange(fields.changes, index);
+      if (!study || index > 0) this.addChange(fields.changes, index);
     const alternatives = [...this.alternatives].map(([name, changes]) => ({
       name,
       changes,
@@ -97,7 +98,8 @@ export class RequestBuilder {
       precision: this.readPrecision(fields),
       thresholds: this.readThresholds(fields.thresholds),
       parameters: fields.parameters === "modeled" ? "modeled" : undefined,
-      baseline: fields.changes.length > 0,
+      ...study,
+      baseline: !study && fields.changes.length > 0,
       changes: this.commonChanges,
       alternatives: alternatives.length > 0 ? alternatives : undefined,
       target: hasTarget
@@ -106,6 +108,40 @@ export class RequestBuilder {
             at_least: this.readCount("target", fields.target),
           }
         : undefined,
+    };
+  }
+
+  /** The first change of the form is the question of a study. */
+  private readStudy(fields: FormFields): object | undefined {
+    const [change] = fields.changes;
+    if (!fields.study || !change) return undefined;
+    const { kind: parameter, target, type } = change;
+    const text = change.value.trim();
+    if (!text) this.errors["0.value"] = "Enter a value.";
+    if (change.after.trim())
+      this.errors["0.after"] = "This change applies from the start.";
+    if (fields.study === "sensitivity") {
+      if (type) this.errors["0.type"] = "All types are ranked.";
+      const scope = target.trim() ? this.readTarget("0.target", change) : {};
+      if (scope.object) this.errors["0.target"] = "Enter an area, or nothing.";
+      const value = convertValue(parameter, text);
+      return { sensitivity: { ...scope, parameter, value } };
+    }
+    const [min, max] = text
+      .split("..")
+      .map((bound) => convertValue(parameter, bound.trim()));
+    if (max === undefined) this.errors["0.value"] = "Enter MIN..MAX.";
+    const scope = this.readTarget("0.target", change);
+    const probability = Number(fields.probability);
+    return {
+      search: {
+        ...scope,
+        type: type || undefined,
+        parameter,
+        min,
+        max,
+        probability,
+      },
     };
   }
 
@@ -133,6 +169,10 @@ export class RequestBuilder {
       const index = this.formIndexes.get(changes[Number(position)]);
       return { [`${index}.${FORM_FIELD_NAMES[field] ?? "value"}`]: reason };
     }
+    if (message.startsWith("search.probability"))
+      return { probability: "Enter a number above 0, and at most 1." };
+    if (/^(search|sensitivity)[.:]/.test(message))
+      return { "0.value": message };
     if (message.includes("changes: after=")) {
       return { horizon: "Every change must start within the horizon." };
     }

@@ -18,6 +18,7 @@ import { EarlyChangeNotice } from "./early_changes";
 import { KpiChart } from "./kpi_chart";
 import { listAnswers } from "./result_answers";
 import { AreaTable, KpiTable } from "./result_tables";
+import { StudyAnswer } from "./study_answers";
 import { DepartureAnswer } from "./watched_bodies";
 
 /** A scenario, or the rolling forecast, which has no request. */
@@ -107,6 +108,7 @@ export function ResultCards<T extends ResultSource>(props: {
             />
             {request && <EarlyChangeNotice request={request} result={result} />}
             <UndeterminedList answer={props.resource.data} />
+            <StudyAnswer result={result} />
             {!result.alternatives && (
               <>
                 <Tiles values={listAnswers(result, request?.target)} />

@@ -1,0 +1,142 @@
+"""Sensitivity and goal seeking."""
+
+import json
+import re
+from datetime import datetime, timedelta, timezone
+
+import pytest
+
+from end_to_end.what_if.test_what_if_faults import find_scheduler
+from local_cluster import REPOSITORY, run_twinwarp, wait_until
+from support.api_contract import ApiClient
+from support.what_if_support import run_scenario, submit_scenario, wait_for_scenario
+from twinwarp import ApiError, Client
+
+SHORTER_CYCLE = {"parameter": "cycle_time", "value": "*0.9"}
+# The shift begins in 3 to 4 hours, so no earlier one overlaps the test.
+SHIFT_START = datetime.now(timezone.utc) + timedelta(hours=4)
+SHIFT = {
+    "start": f"{SHIFT_START:%H}:00",
+    "end": f"{SHIFT_START + timedelta(hours=8):%H}:00",
+}
+STATION_PLANT = {
+    "format": 1,
+    "calendars": [{"name": "day", "time_zone": "UTC", "shifts": [SHIFT]}],
+    "objects": [
+        {"name": "in", "type": "source", "next": ["weld"]},
+        {
+            "name": "weld",
+            "type": "station",
+            "cycle_time": "60s",
+            "calendar": "day",
+            "next": ["out"],
+        },
+        {"name": "out", "type": "sink"},
+    ],
+}
+OVERTIME = {
+    "object": "weld",
+    "parameter": "overtime",
+    "min": "0s",
+    "max": "2h",
+    "probability": 0.9,
+}
+
+
+def create_line(station_count, slow_index):
+    """One station takes 60 s and the others 50 s."""
+    names = [f"s{index}" for index in range(station_count)] + ["out"]
+    objects = [{"name": "in", "type": "source", "next": ["s0"]}]
+    for index, name in enumerate(names[:-1]):
+        seconds = 60 if index == slow_index else 50
+        objects.append(
+            {
+                "name": name,
+                "type": "station",
+                "cycle_time": f"{seconds}s",
+                "initial_parts": 1,
+                "next": [names[index + 1]],
+            }
+        )
+    return {"format": 1, "objects": objects + [{"name": "out", "type": "sink"}]}
+
+
+def test_search_finds_the_overtime_for_510_jobs(start_cluster):
+    cluster = start_cluster(plant=STATION_PLANT, node_count=1)
+    api, client = ApiClient(cluster), Client(cluster.url)
+    target = {"kpi": "job_count", "at_least": 510}
+    request = {"shift": "next", "replications": 3, "target": target}
+    scenario = run_scenario(api, **request, search=OVERTIME)
+    search = scenario["result"]["search"]
+    assert (search["value"], search["probability"]) == ("30m", 1)
+    assert search["is_confirmed"]
+    assert scenario["result"]["plant"]["job_count"]["mean"] == 510
+    assert scenario["result"]["runs"][0]["seed"] == scenario["request"]["seed"] + 200
+    assert run_scenario(api, **scenario["request"])["result"] == scenario["result"]
+
+    identifier = client.submit_scenario(**request, search=OVERTIME | {"max": "29m"})
+    result = client.wait_for_scenario(identifier)
+    assert result["search"]["value"] is None
+    assert result["plant"]["job_count"]["mean"] == 509
+    options = ("--url", cluster.url, "--shift", "next", "--replications", 1)
+    options += ("--target", "job_count>=576", "--seek", "weld:cycle_time=10s..70s@1")
+    assert "least costly value: 50s, conf" in run_twinwarp("what-if", *options).stdout
+
+    for fields, message in [
+        ({"target": None}, "target is missing"),
+        ({"baseline": True}, "baseline"),
+        ({"sensitivity": SHORTER_CYCLE}, "exclude each other"),
+        ({"search": OVERTIME | {"max": "0s"}}, "search.max.*above min"),
+        ({"search": OVERTIME | {"max": "99h"}}, "search: set.overtime"),
+        ({"search": OVERTIME | {"min": 5}}, "search.min"),
+        ({"search": OVERTIME | {"object": 5}}, "search: object"),
+        ({"search": OVERTIME | {"probability": 90}}, "search.probability"),
+        ({"search": OVERTIME | {"parameter": "calendar"}}, "one of overtime"),
+        ({"search": None, "sensitivity": {}}, "sensitivity.parameter"),
+        ({"search": None, "sensitivity": SHORTER_CYCLE | {"value": []}}, "cycle_time"),
+        ({"search": None, "sensitivity": {"parameter": "count", "value": 1}}, "0 obj"),
+    ]:
+        with pytest.raises(ApiError, match=message):
+            client.submit_scenario(**request | {"search": OVERTIME} | fields)
+
+
+def test_sensitivity_finds_the_bottleneck_through_a_failover(start_cluster):
+    cluster = start_cluster(plant=create_line(40, 33))
+    api = ApiClient(cluster)
+    request = {"horizon": "10h", "at": cluster.get_commit_point(), "replications": 3}
+    scenario = run_scenario(api, **request, sensitivity=SHORTER_CYCLE)
+    best, second, *others = scenario["result"]["sensitivity"]
+    # 10 h have 600 cycles of 60 s, and 666.7 of 54 s.
+    assert best["object"] == "s33"
+    assert best["gain"]["mean"] == pytest.approx(66, abs=1)
+    assert second["gain"]["mean"] <= 1
+    assert [x["replication_count"] for x in others] == [3] * 3 + [8] * 5 + [2] * 30
+    assert scenario["request"]["sensitivity"] == SHORTER_CYCLE
+
+    # Each gain excludes that of the request's own change.
+    options = ("--url", cluster.url, "--horizon", "10h", "--replications", 1)
+    options += ("--set", "s33:cycle_time=50s", "--set", "s7:cycle_time=54s")
+    report = run_twinwarp("what-if", *options, "--sensitivity", "cycle_time=-3s").stdout
+    assert re.search(r"confirmed\ns7 +(3[789]|40)\.0 ", report)
+
+    path = submit_scenario(api, **scenario["request"] | {"engine": "time_warp"})
+    wait_until(lambda: api.get_json(path)["progress"] > 0.3)
+    assert api.get_json(path)["result"] is None
+    cluster.kill_node(find_scheduler(cluster))
+    assert wait_for_scenario(api, path)["result"] == scenario["result"]
+
+
+def test_examples(start_cluster):
+    plant = json.loads((REPOSITORY / "examples/body-and-paint.json").read_text())
+    del plant["calendar"]
+    api = ApiClient(start_cluster(plant=plant, node_count=1))
+    start_time = api.get_json("/v1/status")["start_time"]
+
+    def run_example(name):
+        text = (REPOSITORY / f"examples/what-ifs/{name}.json").read_text()
+        return run_scenario(api, at=start_time, **json.loads(text))["result"]
+
+    best = run_example("shorter-cycles")["sensitivity"][0]
+    assert best["object"] in ("booth", "framing") and best["gain"]["low"] > 0
+    search = run_example("longest-stop")["search"]
+    assert search["is_confirmed"] and re.fullmatch(r"\d\dm|1h\d*m?", search["value"])
