@@ -10,7 +10,7 @@ from urllib.parse import unquote
 from checker.commit_reports import list_committed_answers
 from checker.history import History
 from checker.plant_edits import get_base_name
-from checker.record import Exchange, Record, is_digested_query
+from checker.record import SENSOR_INDEXES_KEY, Exchange, Record, is_digested_query
 from checker.revisions import Revisions
 from local_cluster import parse_time
 
@@ -22,10 +22,16 @@ def _list_differing_answers(record: Record) -> Iterator[tuple[Exchange, Exchange
     ]
     answers = record.select_exchanges("GET", "/v1/", 200)
     digested = [x for x in answers if is_digested_query(x.path)]
+    upgrades = record.select_exchanges("NOTE", "upgraded")
+    upgrade_time = upgrades[0].end if upgrades else 0
     first_answers: dict[str, Exchange] = {}
     for question, exchange in questions + [(x.path, x) for x in digested]:
         first = first_answers.setdefault(question, exchange)
-        if first.response != exchange.response:
+        response = exchange.response
+        if first.start < upgrade_time and SENSOR_INDEXES_KEY not in first.response:
+            first_answers[question] = exchange
+            response = {x: response[x] for x in response if x != SENSOR_INDEXES_KEY}
+        if first.response != response:
             yield first, exchange
 
 

@@ -22,6 +22,8 @@ PLANT_QUERY_PATHS = tuple(
     for name in ("map", "alarms", "diagnostics", "sensors", "layout", "plant", "orders")
 )
 
+SENSOR_INDEXES_KEY = "sensor_indexes"
+
 _RECORD_FILE = "record.jsonl.gz"
 _HISTORY_FILE = "history.jsonl.gz"
 
@@ -110,6 +112,8 @@ def is_digested_query(path: str) -> bool:
 def _decode_response(path: str, reply: Reply) -> Any:
     if reply.status in (NO_RESPONSE, 204):
         return reply.body.decode()
+    if reply.status == 200 and path.startswith("/v1/sensors?at="):
+        return _compute_sensor_digests(reply.json)
     if reply.status == 200 and is_digested_query(path):
         return _compute_digest(reply.body)
     response = reply.json
@@ -128,6 +132,15 @@ def _decode_response(path: str, reply: Reply) -> Any:
 
 def _compute_digest(content: bytes) -> dict[str, str]:
     return {"sha256": hashlib.sha256(content).hexdigest()}
+
+
+def _compute_sensor_digests(response: Any) -> dict[str, Any]:
+    """Digests the `index` fields separately, because earlier releases lack them."""
+    indexes = [x.pop("index") for x in response["sensors"] if "index" in x]
+    digests: dict[str, Any] = _compute_digest(json.dumps(response).encode())
+    if indexes:
+        digests[SENSOR_INDEXES_KEY] = _compute_digest(json.dumps(indexes).encode())
+    return digests
 
 
 class Record:
