@@ -118,7 +118,7 @@ void CopyChecker::check_write(const Disk& disk, const WriteBatch& batch) {
   observe_disk(disk);
   record_log_append(disk, batch);
   check_segments(batch);
-  if (checks_deletions_) check_deletions(disk, batch);
+  check_deletions(disk, batch);
 }
 
 void CopyChecker::observe_disk(const Disk& disk) {
@@ -205,7 +205,8 @@ void CopyChecker::check_deletions(const Disk& disk, const WriteBatch& batch) {
                                  format_offset(boost::icl::first(scarce)),
                                  format_offset(boost::icl::last(scarce))));
     };
-    check_copies(1, "the last copy");
+    if (cluster_.get_environment().get_time() > last_deletion_deadline_)
+      check_copies(1, "the last copy");
     // The log does not show how much of the end of a lagging tail is final.
     if (!kept_tail.empty())
       deleted &=

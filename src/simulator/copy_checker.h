@@ -26,8 +26,9 @@ class CopyChecker {
   // `batch` is about to become durable on `disk`. A Violation is thrown by the
   // next task, because a crash applies batches in a destructor.
   void check_write(const Disk& disk, const WriteBatch& batch);
-  // A witness may delete history just after all its replicas have lost it.
-  void ignore_deletions() { checks_deletions_ = false; }
+  // For a loss beyond the fault model: a node that has just verified the other
+  // copies may delete the last one, until `time`.
+  void allow_last_deletions(Time time) { last_deletion_deadline_ = time; }
 
  private:
   using StoredValue = DiskContents::mapped_type;
@@ -52,7 +53,7 @@ class CopyChecker {
 
   SimulatedCluster& cluster_;
   const InvariantChecker& checker_;
-  bool checks_deletions_ = true;
+  Time last_deletion_deadline_ = kMinTime;
   pb::Genesis genesis_;
   std::map<const Disk*, std::string> last_log_keys_;
   // A disk may have lost the history through this time.

@@ -499,9 +499,9 @@ class Simulation {
   // The cluster must stop and say why. The readers check its answers.
   void exceed_fault_model() {
     begin_phase("beyond the fault model");
-    copy_checker_.ignore_deletions();
     const DataLoss loss = begin_data_loss(cluster_);
     const Time loss_time = environment_.get_time();
+    copy_checker_.allow_last_deletions(loss_time + kSecond);
     environment_.run_for(random_.draw_log_uniform(kMillisecond, kSecond));
     loss.end();
     environment_.run_for(2 * parameters_.settings.grace_period() + kSecond);
