@@ -15,7 +15,9 @@ constexpr std::uint64_t kResendFlag = std::uint64_t{1} << 35;
 
 void append_reading(const Reading& reading, pb::Readings& columns) {
   const Value::Type type = reading.value.get_type();
-  columns.add_time_deltas(reading.time - columns.last_time());
+  // Wraps around, because a client may send any times.
+  columns.add_time_deltas(static_cast<Time>(
+      static_cast<std::uint64_t>(reading.time) - columns.last_time()));
   columns.set_last_time(reading.time);
   columns.add_headers(std::uint64_t{reading.sensor} << kSensorShift |
                       (reading.sequence != 0 ? kSequenceFlag : 0) |
@@ -34,7 +36,7 @@ void append_reading(const Reading& reading, pb::Readings& columns) {
 
 std::vector<Reading> unpack_readings(const pb::Readings& columns) {
   std::vector<Reading> readings(columns.headers_size());
-  Time time = 0;
+  std::uint64_t time = 0;
   int sequence_index = 0;
   int number_index = 0;
   int string_index = 0;
@@ -42,7 +44,7 @@ std::vector<Reading> unpack_readings(const pb::Readings& columns) {
   for (int index = 0; index < columns.headers_size(); ++index) {
     const std::uint64_t header = columns.headers(index);
     Reading& reading = readings[index];
-    reading.time = time += columns.time_deltas(index);
+    reading.time = static_cast<Time>(time += columns.time_deltas(index));
     reading.sensor = static_cast<SensorIndex>(header >> kSensorShift);
     reading.sequence =
         (header & kSequenceFlag) != 0 ? columns.sequences(sequence_index++) : 0;
