@@ -18,6 +18,8 @@ class PausableProxy(socketserver.ThreadingTCPServer):
         self.url = f"http://127.0.0.1:{self.server_address[1]}"
         self.is_open = threading.Event()
         self.is_open.set()
+        # While set, the next bytes to the target end their connection instead.
+        self.drops_next_request = threading.Event()
 
     @contextlib.contextmanager
     def hold_traffic(self) -> Iterator[None]:
@@ -31,6 +33,10 @@ class PausableProxy(socketserver.ThreadingTCPServer):
         with contextlib.suppress(OSError):
             while data := source.recv(1 << 16):
                 self.is_open.wait()
+                is_request = target.getpeername()[1] == self.target_port
+                if is_request and self.drops_next_request.is_set():
+                    self.drops_next_request.clear()
+                    break
                 target.sendall(data)
         with contextlib.suppress(OSError):
             target.shutdown(socket.SHUT_RDWR)

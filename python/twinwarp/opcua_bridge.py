@@ -52,6 +52,9 @@ class OpcUaBridge:
         self._sampling_interval = sampling_interval
         self._subscription_file = subscription_file
         self._has_subscribed = False
+        # Of the stored messages whose acknowledgement the server may lack. Written
+        # again, values that share a timestamp would get further sequences.
+        self._stored_numbers: list[int] = []
 
     def run_forever(self) -> None:
         """Raises if the server refuses the first connection or one of its tags."""
@@ -92,6 +95,7 @@ class OpcUaBridge:
         else:
             if saved_key:
                 self._record_problem("lost_subscriptions", "the subscription has ended")
+            self._stored_numbers = []
             subscription_id = await self._create_subscription(client)
             self._subscription_file.write_text(f"{key} {subscription_id}")
         self._has_subscribed = True
@@ -151,7 +155,6 @@ class OpcUaBridge:
     ) -> None:
         session = client.uaclient.session
         timeout = _RESPONSE_TIMEOUT_SECONDS + 2 * self._publishing_interval
-        stored_numbers: list[int] = []
         drain_time = 0
         for round_index in itertools.count():
             if round_index % _ROUNDS_PER_SESSION_SAVE == 0:
@@ -159,7 +162,7 @@ class OpcUaBridge:
                 client._save_session_state()
             acknowledgements = [
                 ua.SubscriptionAcknowledgement(subscription_id, number)
-                for number in stored_numbers
+                for number in self._stored_numbers
             ]
             response = await asyncio.wait_for(
                 session.publish(acknowledgements), timeout
@@ -171,7 +174,7 @@ class OpcUaBridge:
                 continue
             newest = result.NotificationMessage
             received = [newest] if newest.NotificationData else []
-            known_numbers = {*stored_numbers, *(x.SequenceNumber for x in received)}
+            known_numbers = self._stored_numbers + [x.SequenceNumber for x in received]
             messages = [
                 await session.republish(subscription_id, number)
                 for number in sorted(result.AvailableSequenceNumbers or [])
@@ -179,7 +182,7 @@ class OpcUaBridge:
             ] + received
             self.counts["republished"] += len(messages) - len(received)
             await asyncio.to_thread(self._store_messages, messages)
-            stored_numbers = [message.SequenceNumber for message in messages]
+            self._stored_numbers = [message.SequenceNumber for message in messages]
             if result.MoreNotifications:
                 continue
             # The server may have assembled this message long before sending it, but
@@ -211,7 +214,9 @@ class OpcUaBridge:
                 "unsupported_values", f"tag={tag.node!r} has a {type(value).__name__}"
             )
             value = None
-        instant = sample.SourceTimestamp or sample.ServerTimestamp
+        # The null DateTime is in the year 1601; OPC 10000-6, 5.2.2.5.
+        instants = (sample.SourceTimestamp, sample.ServerTimestamp)
+        instant = next((x for x in instants if x and x.year > 1601), None)
         self._writer.write(tag.sensor, value, instant)
         self.counts["values"] += 1
 

@@ -1,6 +1,7 @@
 // Usage: opcua_server.cjs DIRECTORY PORT TAG_COUNT
 // Serves the tags ns=1;s=tag0... Every 100 ms they all get the same new value,
-// which is also their source timestamp in ms, and which it prints.
+// which is also their source timestamp in ms, and which it prints. The tag `pulse`
+// then gets 1 and 0 with that one timestamp, and `untimed` has a null timestamp.
 const opcua = require("node-opcua");
 
 const [directory, port, tagCount] = process.argv.slice(2);
@@ -17,6 +18,7 @@ async function runServer() {
     port: Number(port),
     certificateFile: `${directory}/server.pem`,
     privateKeyFile: `${directory}/server.key`,
+    serverCapabilities: { minSupportedSampleRate: 0 },
     serverInfo: { applicationUri: "urn:test:server" },
     serverCertificateManager: createManager("applications"),
     userCertificateManager: createManager("users"),
@@ -27,16 +29,26 @@ async function runServer() {
   await server.initialize();
   const namespace = server.engine.addressSpace.getOwnNamespace();
   const addTag = (name) =>
-    namespace.addVariable({ nodeId: `s=${name}`, browseName: name, dataType: "Double" });
+    namespace.addVariable({
+      nodeId: `s=${name}`,
+      browseName: name,
+      dataType: "Double",
+      minimumSamplingInterval: 0,
+    });
   const tags = Array.from({ length: Number(tagCount) }, (_, index) => addTag(`tag${index}`));
+  const pulse = addTag("pulse");
+  const untimed = addTag("untimed");
+  const setValue = (tag, value, time) =>
+    tag.setValueFromSource({ dataType: "Double", value }, opcua.StatusCodes.Good, new Date(time));
   const broken = addTag("broken");
   await server.start();
   broken.setValueFromSource({ dataType: "Double", value: 1 }, opcua.StatusCodes.BadSensorFailure);
   setInterval(() => {
     const value = Date.now();
-    for (const tag of tags) {
-      tag.setValueFromSource({ dataType: "Double", value }, opcua.StatusCodes.Good, new Date(value));
-    }
+    for (const tag of tags) setValue(tag, value, value);
+    setValue(pulse, 1, value);
+    setTimeout(() => setValue(pulse, 0, value), 15);
+    setValue(untimed, value, Date.UTC(1601, 0));
     console.log(value);
   }, 100);
 }

@@ -14,6 +14,7 @@ import pytest
 import twinwarp
 from ingest_support import list_holding_sources
 from local_cluster import REPOSITORY, wait_until
+from pausable_proxy import start_proxy
 
 PEERS = REPOSITORY / "build-opcua"
 MILLISECOND = 10**6
@@ -41,9 +42,9 @@ def create_certificate(directory, name):
 class Site:
     """A server with `tag_count` tags, a cluster with their sensors, and bridges."""
 
-    def __init__(self, start_cluster, directory, cleanup, tag_count):
+    def __init__(self, start_cluster, directory, cleanup, tag_count, other_tags):
         self.directory, self.cleanup, self.tag_count = directory, cleanup, tag_count
-        names = ["broken", *(f"tag{index}" for index in range(tag_count))]
+        names = ["broken", *other_tags, *(f"tag{index}" for index in range(tag_count))]
         plant = {
             "format": 1,
             "objects": [
@@ -119,7 +120,7 @@ class Site:
             stored = [
                 (x.time, x.value)
                 for x in client.iterate_readings(start, end)
-                if x.sensor != "broken"
+                if x.sensor.startswith("tag")
             ]
         assert times
         assert stored == [
@@ -130,7 +131,9 @@ class Site:
 @pytest.fixture
 def create_site(start_cluster, tmp_path):
     with contextlib.ExitStack() as cleanup:
-        yield lambda tag_count: Site(start_cluster, tmp_path, cleanup, tag_count)
+        yield lambda tag_count, *other_tags: Site(
+            start_cluster, tmp_path, cleanup, tag_count, other_tags
+        )
 
 
 def test_no_value_is_lost_while_each_side_is_killed(create_site):
@@ -162,6 +165,24 @@ def test_no_value_is_lost_while_each_side_is_killed(create_site):
     counts = json.loads(bridge.communicate()[0])
     assert counts["lost_subscriptions"] == 1 and counts["republished"] > 0
     assert not list_holding_sources(site.cluster)
+
+
+def test_lost_acknowledgement_repeats_no_value(create_site):
+    site = create_site(1, "pulse", "untimed")
+    with start_proxy(f"opc.tcp://127.0.0.1:{site.port}") as proxy:
+        site.start_bridge("--server", proxy.url.replace("http", "opc.tcp"))
+        start = site.wait_for_delivery()
+        for _ in range(3):
+            proxy.drops_next_request.set()
+            wait_until(lambda: not proxy.drops_next_request.is_set())
+            end = site.wait_for_delivery()
+        site.check_readings(start)
+
+    with twinwarp.Client(site.cluster.url) as client:
+        readings = list(client.iterate_readings(start, end))
+    pulses = [(x.time, x.value) for x in readings if x.sensor == "pulse"]
+    assert pulses and len(set(pulses)) == len(pulses)
+    assert any(x.sensor == "untimed" and x.value for x in readings)
 
 
 @pytest.mark.idle_cores
