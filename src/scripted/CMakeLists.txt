@@ -1,3 +1,8 @@
 if(TWINWARP_BUILD_TESTS)
   twinwarp_add_layer(scripted DEPENDS twinwarp_late_archive twinwarp_table)
+  add_executable(twinwarp_virtual_lag virtual_lag_main.cc)
+  target_link_libraries(twinwarp_virtual_lag PRIVATE twinwarp_scripted)
+  if(NOT TWINWARP_SANITIZE)
+    target_link_libraries(twinwarp_virtual_lag PRIVATE tcmalloc_minimal)
+  endif()
 endif()

@@ -124,10 +124,11 @@ ScriptedCluster::ScriptedCluster(const ClusterOptions& options)
   spdlog::set_level(std::getenv("TWINWARP_TEST_LOG") == nullptr
                         ? spdlog::level::off
                         : spdlog::level::info);
-  model_.model = std::make_shared<CountingModel>(options.node_count, 0);
+  model_.lp_count = options.node_count * options.lps_per_node;
+  model_.model = std::make_shared<CountingModel>(model_.lp_count, 0);
   model_.migrate_from_revision = [](const PartitionedModel&, Snapshot&) {};
-  model_.object_lps = list_nodes();
-  model_.lp_count = options.node_count;
+  model_.object_lps.resize(model_.lp_count);
+  std::iota(model_.object_lps.begin(), model_.object_lps.end(), 0);
   genesis_.set_format_version(kFormatVersion);
   genesis_.set_cluster_id(1);
   genesis_.set_model_version(model_.version);

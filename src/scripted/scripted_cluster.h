@@ -17,8 +17,8 @@
 
 // A cluster without any randomness, for tests that script each fault. Time
 // passes in steps of 1 ms, in which each message travels one hop and each disk
-// syncs. There is one LP for each node, and LP i has one object and sensor i.
-// Each revision adds a sensor.
+// syncs. By default there is one LP for each node. LP i has one object and
+// sensor i. Each revision adds a sensor.
 namespace twinwarp::scripted {
 
 inline constexpr Time kStartTime = 1000 * kHour;
@@ -106,6 +106,7 @@ struct ClusterOptions {
   bool has_voter_table = false;
   // Indexed by node; empty without zones.
   std::vector<std::string> zones = {};
+  LpIndex lps_per_node = 1;
 };
 
 class ScriptedCluster {
@@ -124,6 +125,11 @@ class ScriptedCluster {
   Stub& start_stub(NodeIndex node);
   // Drops the unsynced writes of `nodes`.
   void stop_nodes(const std::vector<NodeIndex>& nodes);
+  // Like SIGSTOP and SIGCONT: a suspended node also reads no messages.
+  void set_suspended(NodeIndex node, bool is_suspended) {
+    machines_[node].is_paused = is_suspended;
+    network_.set_receiving(node, !is_suspended);
+  }
   // Nodes that start afterwards run the next model version.
   void upgrade_model();
 

@@ -71,10 +71,14 @@ void ScriptedNetwork::deliver_messages() {
     queues_[entry->second.first].push_back(std::move(entry->second.second));
   delayed_messages_.erase(step_);
   ++step_;
+  std::erase_if(queues_, [](const auto& entry) { return entry.second.empty(); });
   std::vector<std::pair<Channel, std::deque<std::string>>> due;
   std::map<NodeIndex, std::size_t> queued_bytes;
   for (auto& [channel, queue] : queues_) {
-    if (queue.empty() || cuts_.contains(channel)) continue;
+    if (cuts_.contains(channel) ||
+        blocked_receivers_.contains(std::get<1>(channel))) {
+      continue;
+    }
     for (const std::string& message : queue) {
       std::size_t& total = queued_bytes[std::get<0>(channel)];
       peak_queued_bytes_ =
@@ -90,7 +94,11 @@ void ScriptedNetwork::deliver_messages() {
     }
   }
   for (const auto& [sender, receiver, lane] : std::exchange(failures_, {})) {
-    handlers_.at(sender)->handle_link_failure(receiver, lane);
+    if (blocked_receivers_.contains(sender)) {
+      failures_.emplace(sender, receiver, lane);
+    } else {
+      handlers_.at(sender)->handle_link_failure(receiver, lane);
+    }
   }
   for (const auto& [channel, messages] : due) {
     const auto& [sender, receiver, lane] = channel;

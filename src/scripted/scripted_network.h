@@ -56,6 +56,14 @@ class ScriptedNetwork {
     delay_step_counts_[sender] = step_count;
   }
   void heal_links() { cuts_.clear(); }
+  // Messages and link failures wait for a node that is not receiving.
+  void set_receiving(NodeIndex node, bool is_receiving) {
+    if (is_receiving) {
+      blocked_receivers_.erase(node);
+    } else {
+      blocked_receivers_.insert(node);
+    }
+  }
 
   void deliver_messages();
   // The most bytes that one node has had queued.
@@ -76,6 +84,7 @@ class ScriptedNetwork {
   // By the step in which they enter their queues.
   std::multimap<int, std::pair<Channel, std::string>> delayed_messages_;
   std::set<Channel> cuts_;
+  std::set<NodeIndex> blocked_receivers_;
   // The channels whose sender has yet to learn of a failure.
   std::set<Channel> failures_;
   std::size_t peak_queued_bytes_ = 0;

@@ -4,6 +4,9 @@ set_target_properties(twinwarp_simulator_main PROPERTIES
                       OUTPUT_NAME twinwarp_simulator)
 target_link_libraries(twinwarp_simulator_main PRIVATE
                       CLI11::CLI11 twinwarp_simulator)
+if(NOT TWINWARP_SANITIZE)
+  target_link_libraries(twinwarp_simulator_main PRIVATE tcmalloc_minimal)
+endif()
 
 if(TWINWARP_BUILD_TESTS)
   # 2,000 fixed seeds, in groups so that CTest runs them in parallel.
