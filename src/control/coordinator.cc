@@ -26,7 +26,9 @@ namespace {
 // Every node reports its copies within this time of an epoch's start.
 constexpr Duration kRecountDuration = 500 * kMillisecond;
 // On noisy machines, another epoch usually starts sooner, and saves this one.
+// The delay is also at least this many recoveries.
 constexpr Duration kPrimaryReturnDelay = kSecond;
+constexpr int kPrimaryReturnFactor = 50;
 constexpr Duration kSupervisionInterval = 20 * kMillisecond;
 
 void record_clock_sample(ClusterClock& clock, NodeIndex voter,
@@ -356,6 +358,8 @@ void Coordinator::handle_update(pb::NodeUpdate& update) {
         machine_.get_phase() != Phase::kBlocked) {
       return machine_.end_epoch();
     }
+    if (report.has_machine_load())
+      membership_.record_load(update.node(), report.machine_load());
     if (report.has_recovery_duration())
       recovery_meter_->record_report(update.node(), report.recovery_duration(),
                                      context_.get_running_time());
@@ -452,7 +456,6 @@ void Coordinator::start_recovery() {
       was_complete || state_.copied_epoch == previous.epoch();
   has_deferred_primaries_ =
       select_primaries(previous, had_copies, configuration_);
-  return_time_ = context_.get_running_time() + kPrimaryReturnDelay;
   if (had_copies && configuration_.membership_epoch() <= previous.epoch() &&
       has_same_log_members(previous, configuration_)) {
     state_.copied_epoch = configuration_.epoch();
@@ -528,6 +531,10 @@ void Coordinator::activate_epoch() {
                  machine_.describe_phase_durations(),
                  recovery_meter_->describe_reports());
     state_.blocking_cause = {};
+    return_time_ =
+        context_.get_running_time() +
+        std::clamp(kPrimaryReturnFactor * recovery_meter_->get_median_delay(),
+                   kPrimaryReturnDelay, 10 * kPrimaryReturnDelay);
     state_.pacer.record_interruption(
         proposer_.get_commit_time(),
         clock_.get_time() - context_.get_settings().lateness() -

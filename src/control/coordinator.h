@@ -158,7 +158,7 @@ class Coordinator {
   // The result of select_primaries.
   bool has_deferred_primaries_ = false;
   // No epoch starts for them before this running time.
-  Time return_time_ = 0;
+  Time return_time_ = kMaxTime;
   // The previous epoch had all copies, on the same nodes. Until this running
   // time, status assumes that they remain.
   Time recount_end_time_ = kInfinitePast;

@@ -24,14 +24,17 @@ class RecoveryMeter {
     last_node_ = node;
   }
 
-  // Requires: a report was recorded.
+  // These require that a report was recorded.
+  Duration get_median_delay() const {
+    return arrival_delays_[arrival_delays_.size() / 2];
+  }
   std::string describe_reports() const {
     std::vector<Duration> sorted = local_durations_;
     std::ranges::sort(sorted);
     const std::size_t middle = sorted.size() / 2;
     return fmt::format(
         "median_report_ms={} median_local_ms={} last_node={} last_local_ms={}",
-        arrival_delays_[middle] / kMillisecond, sorted[middle] / kMillisecond,
+        get_median_delay() / kMillisecond, sorted[middle] / kMillisecond,
         last_node_, local_durations_.back() / kMillisecond);
   }
 

@@ -174,6 +174,7 @@ std::vector<pb::Member> Membership::finish_health_check(
     member.set_is_silent(silent.contains(index));
     // An epoch shortly before the end saves one at the end.
     member.set_is_demoted(now - node.demotion_time < kDemotionDuration * 5 / 6);
+    *member.mutable_load() = node.load;
     node.is_drained = state == pb::Member::DRAINED;
     node.report.clear_suspects();
   }
@@ -184,10 +185,13 @@ bool Membership::needs_new_epoch(const pb::Configuration& current,
                                  const std::set<NodeIndex>& drained,
                                  bool ignores_quarantine) {
   // Only an eviction gives a log other members, and commit waits for that.
-  for (const NodeIndex index : list_blocking_nodes(
-           current,
-           detector_.list_silent_nodes(context_.get_failure_timeout()))) {
-    detector_.mark_failed(index);
+  // The other silent nodes would become those members, and block it again.
+  if (!list_blocking_nodes(
+           current, detector_.list_silent_nodes(context_.get_failure_timeout()))
+           .empty()) {
+    for (const NodeIndex index :
+         detector_.list_silent_nodes(context_.get_silence_timeout()))
+      detector_.mark_failed(index);
   }
   if (has_suspects(current)) return true;
   // A join may wait for long, and a relief must not wait with it.
@@ -195,13 +199,17 @@ bool Membership::needs_new_epoch(const pb::Configuration& current,
   for (const auto& [index, node] : nodes_) {
     if (can_join(index, ignores_quarantine)) return true;
   }
-  const Time now = context_.get_running_time();
   const auto states = choose_states(drained);
-  return std::ranges::any_of(current.members(), [&](const pb::Member& member) {
-    return states.at(member.index()) != member.state() ||
-           (member.is_demoted() && member.state() == pb::Member::ACTIVE &&
-            now - nodes_.at(member.index()).demotion_time >= kDemotionDuration);
-  });
+  // While other nodes are still demoted, their epochs end the demotions.
+  Time demotion_time = kMinTime;
+  for (const pb::Member& member : current.members()) {
+    if (states.at(member.index()) != member.state()) return true;
+    if (member.is_demoted() && member.state() == pb::Member::ACTIVE)
+      demotion_time =
+          std::max(demotion_time, nodes_.at(member.index()).demotion_time);
+  }
+  return demotion_time != kMinTime &&
+         context_.get_running_time() - demotion_time >= kDemotionDuration;
 }
 
 bool Membership::is_change_forced(const pb::Configuration& current,
@@ -240,11 +248,14 @@ void Membership::relieve_node(NodeIndex node) {
 
 bool Membership::has_suspects(const pb::Configuration& current) const {
   const std::set<NodeIndex> suspects = detector_.list_suspects();
+  const std::set<NodeIndex> silent =
+      detector_.list_silent_nodes(context_.get_silence_timeout());
+  // No recovery can end while a log lacks its quorum.
   if (std::ranges::any_of(
           suspects,
           [this](NodeIndex index) { return detector_.has_failed(index); }) ||
-      has_replaceable_primary(current, detector_.list_silent_nodes(
-                                           context_.get_silence_timeout())) ||
+      (has_replaceable_primary(current, silent) &&
+       list_blocking_nodes(current, silent).empty()) ||
       find_disconnected_node()) {
     return true;
   }
@@ -360,6 +371,7 @@ void Membership::adopt_configuration(const pb::Configuration& configuration) {
     context_.learn_address(member);
     Node& node = nodes_[member.index()];
     node.member = member;
+    node.load = member.load();
     node.is_evicted = member.state() == pb::Member::EVICTED;
     node.is_drained = member.state() == pb::Member::DRAINED;
     node.demotion_time =
@@ -429,9 +441,9 @@ Duration Membership::get_absence_timeout() const {
                                             context_.voters.size());
 }
 
-// A second epoch would cost more than a needless demotion in this one.
+// To wait, or a second epoch, would cost more than a needless demotion.
 std::set<NodeIndex> Membership::list_demoted_suspects() const {
-  return detector_.list_silent_nodes(context_.get_silence_timeout() / 2);
+  return detector_.list_silent_nodes(context_.get_heartbeat_interval());
 }
 
 void Membership::evict_node(NodeIndex index) {

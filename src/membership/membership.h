@@ -46,6 +46,10 @@ class Membership {
   bool is_change_forced(const pb::Configuration& current,
                         const std::set<NodeIndex>& drained) const;
 
+  void record_load(NodeIndex index, const pb::MachineLoad& load) {
+    nodes_.at(index).load = load;
+  }
+
   // These are the last of the drained nodes to get LPs when too few others can.
   void set_lost_nodes(std::set<NodeIndex> nodes) {
     lost_nodes_ = std::move(nodes);
@@ -77,6 +81,7 @@ class Membership {
     Quarantine relief;
     // When the last epoch started in which it was silent.
     Time demotion_time = kInfinitePast;
+    pb::MachineLoad load;
 
     pb::FailureReport report;
     Time report_time = kInfinitePast;

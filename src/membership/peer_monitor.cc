@@ -59,10 +59,8 @@ void PeerMonitor::replace_connections() {
   }
 }
 
-void PeerMonitor::tick(bool is_disk_full, bool is_disk_stalled) {
+void PeerMonitor::tick(bool is_disk_full, bool is_slow) {
   const Time now = context_.get_running_time();
-  const Time tick_time = context_.clock.get_monotonic_time();
-  starvation_.record_tick(tick_time - std::exchange(tick_time_, tick_time));
   pb::FailureReport report;
   for (auto& [peer, watch] : watches_) {
     const std::optional<Duration> duration = check_peer(peer, watch);
@@ -80,8 +78,7 @@ void PeerMonitor::tick(bool is_disk_full, bool is_disk_stalled) {
       report.add_unreachable_peers(peer);
   }
   report.set_is_disk_full(is_disk_full);
-  report.set_is_degraded(is_disk_full || is_disk_stalled ||
-                         starvation_.is_starved());
+  report.set_is_degraded(is_disk_full || is_slow);
   if (report.ByteSizeLong() == 0) return;
   report.set_epoch(configuration_.epoch());
   next_report_time_ = now + context_.get_silence_timeout() / 3;

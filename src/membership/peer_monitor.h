@@ -8,7 +8,6 @@
 #include "base/lifetime.h"
 #include "cluster/control.pb.h"
 #include "cluster/node_context.h"
-#include "membership/starvation_meter.h"
 
 namespace twinwarp {
 
@@ -42,8 +41,8 @@ class PeerMonitor {
   // joins.
   void replace_connections();
 
-  // The arguments describe this node's own disk.
-  void tick(bool is_disk_full, bool is_disk_stalled);
+  // `is_slow`: this node's disk has stalled, or it is starved of CPU time.
+  void tick(bool is_disk_full, bool is_slow);
 
   // False if this node is cut off or has missed a newer epoch.
   bool is_connected() const;
@@ -74,9 +73,6 @@ class PeerMonitor {
   std::map<NodeIndex, Watch> watches_;
   std::set<NodeIndex> linked_peers_;
   std::set<NodeIndex> suspects_;
-  // The monotonic time of the last tick.
-  Time tick_time_ = context_.clock.get_monotonic_time();
-  StarvationMeter starvation_{context_.clock};
   bool has_replaced_connections_ = false;
   Time next_report_time_ = 0;
   Lifetime lifetime_;

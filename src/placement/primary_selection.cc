@@ -3,16 +3,26 @@
 #include <algorithm>
 #include <cstddef>
 #include <deque>
+#include <functional>
 #include <map>
+#include <numeric>
 #include <string>
 #include <tuple>
 #include <utility>
 #include <vector>
 
+#include "absl/functional/function_ref.h"
 #include "placement/placement.h"
 
 namespace twinwarp {
 namespace {
+
+// A primary moves to a replica that stalls less than half as much, and by this
+// margin. It returns at half of the margin.
+constexpr std::uint32_t kStallMarginMilliseconds = 200;
+// Twice the LPs, the most that a node gets, then leave it below the share at
+// which the LoadBalancer relieves it.
+constexpr std::uint32_t kMaxTargetCpuPercent = 30;
 
 class PrimarySelector {
  public:
@@ -76,33 +86,83 @@ class PrimarySelector {
     lps_[node].insert(lp);
   }
 
-  void assign_to_least_loaded(LpIndex lp) {
-    assign_lp(lp,
-              std::ranges::min(
-                  get_replicas(configuration_, lp), {}, [&](NodeIndex node) {
-                    return std::tuple(
-                        !is_eligible(lp, node), !has_tail(lp, node),
-                        find_member(configuration_, node)->is_demoted(),
-                        lps_[node].size());
-                  }));
+  // Whether an LP should not return from `node` to `preferred`.
+  bool is_still_quieter(NodeIndex node, NodeIndex preferred) const {
+    return is_quieter(node, preferred, kStallMarginMilliseconds / 2,
+                      2 * kMaxTargetCpuPercent);
+  }
+
+  void assign_to_best_replica(LpIndex lp, std::size_t limit) {
+    const auto& replicas = get_replicas(configuration_, lp);
+    assign_lp(lp, std::ranges::min(replicas, {}, [&](NodeIndex node) {
+                const auto is_better = [&](NodeIndex other) {
+                  return is_eligible(lp, other) && is_quieter(other, node);
+                };
+                return std::tuple(
+                    !is_eligible(lp, node), !has_tail(lp, node),
+                    lps_[node].size() >= limit,
+                    find_member(configuration_, node)->is_demoted(),
+                    std::ranges::any_of(replicas, is_better),
+                    lps_[node].size());
+              }));
+  }
+
+  // The noisiest primaries get the room on the quiet nodes.
+  void move_to_quiet_nodes(std::size_t limit) {
+    std::vector<NodeIndex> nodes;
+    for (const auto& [node, lps] : lps_) nodes.push_back(node);
+    std::ranges::stable_sort(nodes, std::greater(), [this](NodeIndex node) {
+      return get_stall_score(node);
+    });
+    for (const NodeIndex source : nodes) {
+      const auto can_gain = [&](LpIndex lp, NodeIndex node) {
+        return is_quieter(node, source) && is_eligible(lp, node) &&
+               has_tail(lp, node);
+      };
+      while (!lps_[source].empty() && shed_lp(source, limit, can_gain)) {
+      }
+    }
   }
 
   void limit_lp_counts(std::size_t limit) {
     for (const pb::Member& member : configuration_.members()) {
       while (lps_[member.index()].size() > limit &&
-             shed_lp(member.index(), limit)) {
+             shed_lp(member.index(), limit,
+                     std::bind_front(&PrimarySelector::is_eligible, this))) {
       }
     }
   }
 
  private:
+  const pb::MachineLoad& get_load(NodeIndex node) const {
+    return find_member(configuration_, node)->load();
+  }
+
+  // A silence may have had its cause in the network.
+  std::uint32_t get_stall_score(NodeIndex node) const {
+    return std::max(get_load(node).stall_milliseconds(),
+                    find_member(configuration_, node)->is_demoted()
+                        ? kStallMarginMilliseconds
+                        : 0);
+  }
+
+  bool is_quieter(NodeIndex node, NodeIndex other,
+                  std::uint32_t margin = kStallMarginMilliseconds,
+                  std::uint32_t max_cpu_percent = kMaxTargetCpuPercent) const {
+    return get_load(node).cpu_percent() <= max_cpu_percent &&
+           2 * get_stall_score(node) + margin <
+               get_load(other).stall_milliseconds();
+  }
+
   // Moves one LP along each edge of the shortest path from `source` to a node
   // below `limit`. Returns false if there is no such path.
-  bool shed_lp(NodeIndex source, std::size_t limit) {
+  bool shed_lp(NodeIndex source, std::size_t limit,
+               absl::FunctionRef<bool(LpIndex, NodeIndex)> can_gain) {
     // The LP that each visited node would gain.
     std::map<NodeIndex, LpIndex> gains = {{source, 0}};
     for (std::deque queue = {source}; !queue.empty(); queue.pop_front()) {
-      if (NodeIndex node = queue.front(); lps_[node].size() < limit) {
+      if (NodeIndex node = queue.front();
+          node != source && lps_[node].size() < limit) {
         while (node != source) {
           const LpIndex lp = gains.at(node);
           assign_lp(lp, std::exchange(node, get_primary(configuration_, lp)));
@@ -111,7 +171,7 @@ class PrimarySelector {
       }
       for (const LpIndex lp : lps_[queue.front()]) {
         for (const NodeIndex node : get_replicas(configuration_, lp)) {
-          if (is_eligible(lp, node) && gains.emplace(node, lp).second)
+          if (can_gain(lp, node) && gains.emplace(node, lp).second)
             queue.push_back(node);
         }
       }
@@ -145,7 +205,9 @@ bool select_primaries(const pb::Configuration& previous,
     const bool has_candidate = std::ranges::any_of(replicas, can_lead);
     if (has_candidate) {
       const NodeIndex former = get_primary(previous, lp);
-      const bool is_demoted = find_member(next, primary)->is_demoted();
+      const bool is_demoted =
+          find_member(next, primary)->is_demoted() ||
+          (can_lead(former) && selector.is_still_quieter(former, primary));
       // Only the previous primary is sure to have all of the tail.
       const bool is_ready =
           selector.has_tail(lp, primary) &&
@@ -161,9 +223,11 @@ bool select_primaries(const pb::Configuration& previous,
       orphans.push_back(lp);
     }
   }
-  for (const LpIndex lp : orphans) selector.assign_to_least_loaded(lp);
-  selector.limit_lp_counts(
-      std::max<std::size_t>(1, 2 * next.lps_size() / nodes.size()));
+  const auto limit =
+      std::max<std::size_t>(1, 2 * next.lps_size() / nodes.size());
+  for (const LpIndex lp : orphans) selector.assign_to_best_replica(lp, limit);
+  selector.limit_lp_counts(limit);
+  if (is_previous_complete) selector.move_to_quiet_nodes(limit);
   return has_deferred_move;
 }
 

@@ -41,7 +41,8 @@ void ReferenceLoad::run_step() {
   for (NodeIndex node = 0; node < count; ++node) {
     const Machine& machine = cluster_.get_machine(node);
     if (machine.is_paused) continue;
-    for (const Request& request : std::exchange(endpoints_[node].requests, {})) {
+    for (const Request& request :
+         std::exchange(endpoints_[node].requests, {})) {
       if (endpoints_[node].is_reachable && machine.twin)
         request(cluster_.get_service(node));
     }
@@ -75,20 +76,19 @@ void ReferenceLoad::send_batch(NodeIndex index) {
   const Time now = cluster_.get_time();
   gateway.attempt_time =
       gateway.attempt_count++ == 0 ? now + kStandbyDelay : kMaxTime;
-  endpoints_[node].requests.emplace_back([this, &gateway,
-                                          batch = gateway.batch](
-                                             TwinService& service) {
-    service.submit_readings(batch, [this, &gateway, &service,
-                                    batch](const auto& result) {
-      if (!result.ok()) return;
-      if (service.get_configuration().epoch() > configuration_.epoch())
-        configuration_ = service.get_configuration();
-      std::erase_if(gateway.batch.readings, [&](const Reading& reading) {
-        return std::ranges::count(batch.readings, reading) > 0;
+  endpoints_[node].requests.emplace_back(
+      [this, &gateway, batch = gateway.batch](TwinService& service) {
+        service.submit_readings(batch, [this, &gateway, &service,
+                                        batch](const auto& result) {
+          if (!result.ok()) return;
+          if (service.get_configuration().epoch() > configuration_.epoch())
+            configuration_ = service.get_configuration();
+          std::erase_if(gateway.batch.readings, [&](const Reading& reading) {
+            return std::ranges::count(batch.readings, reading) > 0;
+          });
+          if (gateway.batch.readings.empty()) gateway.attempt_time = kMaxTime;
+        });
       });
-      if (gateway.batch.readings.empty()) gateway.attempt_time = kMaxTime;
-    });
-  });
 }
 
 void ReferenceLoad::read_commit_point(NodeIndex node) {

@@ -71,7 +71,8 @@ void ScriptedNetwork::deliver_messages() {
     queues_[entry->second.first].push_back(std::move(entry->second.second));
   delayed_messages_.erase(step_);
   ++step_;
-  std::erase_if(queues_, [](const auto& entry) { return entry.second.empty(); });
+  std::erase_if(queues_,
+                [](const auto& entry) { return entry.second.empty(); });
   std::vector<std::pair<Channel, std::deque<std::string>>> due;
   std::map<NodeIndex, std::size_t> queued_bytes;
   for (auto& [channel, queue] : queues_) {

@@ -76,7 +76,8 @@ void EpochSession::tick() {
   const Duration max_write_delay =
       context_.get_eviction_timeout() * (state_.view.flow ? 4 : 1);
   monitor_.tick(is_disk_full(context_.storage.get_space()),
-                state_.replicas.get_write_delay() > max_write_delay);
+                state_.replicas.get_write_delay() > max_write_delay ||
+                    state_.stalls.is_starved());
   if (is_running()) runtime_->tick();
 }
 

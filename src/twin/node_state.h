@@ -12,6 +12,7 @@
 #include "ingest/gate_sources.h"
 #include "ingest/write_order.h"
 #include "membership/peer_connector.h"
+#include "membership/stall_meter.h"
 #include "query/query_service.h"
 #include "replication/replica_store.h"
 #include "replication/segment_loader.h"
@@ -33,7 +34,8 @@ struct NodeState {
         queries(context, view, memory, segments, replicas, loader),
         gate_sources(context, view),
         tree(context),
-        connector(context) {}
+        connector(context),
+        stalls(context.clock) {}
 
   ClusterView view;
   ClusterClock clock;
@@ -53,6 +55,7 @@ struct NodeState {
   // See TwinService::set_missing_record_count.
   std::uint64_t missing_record_count = 0;
   PeerConnector connector;
+  StallMeter stalls;
 };
 
 }  // namespace twinwarp

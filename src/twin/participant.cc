@@ -33,6 +33,7 @@ Participant::Participant(const NodeContext& context, NodeState& state,
 }
 
 void Participant::tick() {
+  state_.stalls.record_tick();
   context_.backoff.record_tick(context_.get_running_time(),
                                context_.clock.get_cpu_time());
   context_.backoff.set_objects_per_node(context_.model.object_lps.size() /

@@ -194,6 +194,7 @@ void PrimaryRuntime::report_wave(const ParticipantMachine::Wave& wave,
   // The load of a bulk step is no sign of the live load.
   if (!timeline_.is_bulk()) load_.add_load(context_.get_index(), report);
   report.set_task_duration(context_.backoff.get_task_duration());
+  *report.mutable_machine_load() = state_.stalls.get_load();
   add_warnings(report);
   // The maximum keeps the reports in order.
   reported_time_ = std::max(reported_time_, gvt.minimum_time);
