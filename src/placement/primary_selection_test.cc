@@ -43,6 +43,62 @@ TEST(PrimarySelectionTest, ADemotedReplicaIsTheLastSubstitute) {
   EXPECT_EQ(get_primary(next, 0), 2);
 }
 
+// LP i has the replicas i, i + 1 and i + 2. Returns the primaries after
+// `previous`, which is then replaced.
+std::vector<NodeIndex> select_on_ring(const std::vector<int>& stall_times,
+                                      pb::Configuration& previous,
+                                      int cpu_percent = 10) {
+  pb::Configuration next;
+  const auto count = static_cast<NodeIndex>(stall_times.size());
+  for (NodeIndex node = 0; node < count; ++node) {
+    pb::Member& member = *next.add_members();
+    member.set_index(node);
+    member.mutable_load()->set_stall_milliseconds(stall_times[node]);
+    member.mutable_load()->set_cpu_percent(cpu_percent);
+    pb::LpPlacement& placement = *next.add_lps();
+    placement.set_home(node);
+    for (const NodeIndex offset : {0, 1, 2})
+      placement.add_replicas((node + offset) % count);
+  }
+  const pb::Configuration initial = next;
+  EXPECT_FALSE(select_primaries(previous.lps().empty() ? initial : previous,
+                                true, next));
+  previous = next;
+  std::vector<NodeIndex> primaries;
+  for (LpIndex lp = 0; lp < count; ++lp)
+    primaries.push_back(get_primary(next, lp));
+  return primaries;
+}
+
+TEST(PrimarySelectionTest, AQuietNodeMakesRoomForTheLpsOfNoisyNodes) {
+  pb::Configuration previous;
+  EXPECT_THAT(select_on_ring({900, 800, 0, 0, 0, 150}, previous),
+              ElementsAre(2, 3, 2, 3, 4, 5));
+  previous.Clear();
+  // Node 2 would otherwise have three LPs.
+  EXPECT_THAT(select_on_ring({900, 800, 0, 700, 0, 0}, previous),
+              ElementsAre(2, 2, 4, 5, 4, 5));
+}
+
+TEST(PrimarySelectionTest, AnLpReturnsAtHalfOfTheStallTimeThatMovedIt) {
+  pb::Configuration previous;
+  for (const auto& [stall_time, primary] :
+       {std::pair(150, 0), {250, 1}, {150, 1}, {50, 0}}) {
+    EXPECT_EQ(select_on_ring({stall_time, 0, 0, 0, 0}, previous)[0], primary)
+        << "stall_time=" << stall_time;
+  }
+}
+
+TEST(PrimarySelectionTest, ABusyNodeGetsNoLpsOfANoisyNode) {
+  pb::Configuration previous;
+  for (const auto& [cpu_percent, primary] :
+       {std::pair(40, 0), {25, 1}, {50, 1}, {70, 0}}) {
+    EXPECT_EQ(select_on_ring({900, 0, 0, 0, 0}, previous, cpu_percent)[0],
+              primary)
+        << "cpu_percent=" << cpu_percent;
+  }
+}
+
 TEST(PrimarySelectionTest, NoEpochFollowsToChangeTheSubstituteOfAHomeNode) {
   pb::Configuration next = create_single_lp({1, 2, 3, 4, 5});
   EXPECT_FALSE(
