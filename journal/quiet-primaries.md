@@ -1,0 +1,16 @@
+# Primaries on the machines that stall least
+
+**Problem.** Commit waits for every primary, and so does each recovery. On 80 noisy machines the lag p99 was 611 ms, and a run on them takes a quarter of an hour.
+
+**Method.** `bench/virtual_lag.py` runs the real protocol on 80 scripted nodes, with the stall traces, the churn and the gateways of the main job. It has no CPU time,
+so it understates what an epoch costs. Each row is four seeds of 150 s, and includes the rows above it.
+
+| Change | Lag p50/p95/p99, ms | Time above 250 ms | Epochs in a run |
+|---|---|---|---|
+| 80c0ee83 | 174/248/346 | 4.8% | 81-89 |
+| An LP moves to a quieter replica that has room | 174/241/333 | 4.2% | 78-87 |
+| Quiet nodes pass LPs on to make room; a health check waits 30 ms instead of 75; fewer epochs for returns | 174/229/315 | 3.3% | 69-83 |
+
+**Why it works.** In the traces, the quarter of the machines that stalled most in 20 s had 58 to 88% of the stall time beyond 70 ms in the next 40 s.
+A demotion used only stalls of 150 ms, and left the LPs of a node that was demoted with its substitute, however noisy that was.
+Each node now measures its own waits for a CPU. The moves start no epoch of their own, and none goes to a busy node.
