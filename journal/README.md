@@ -26,6 +26,7 @@ describes the code of its time. The [docs](../docs) describe the present.
 
 - [One recovery path: every irregularity starts a new epoch](epochs-and-recovery.md)
 - [A log on five nodes that any three complete](quorum-log.md)
+- [Primaries on the machines that stall least](quiet-primaries.md)
 - [Failover in half a second](failover.md)
 - [One failure detector](failure-detector.md)
 - [Detecting dead, cut-off and slow nodes](failure-detection.md)

@@ -11,6 +11,6 @@ so it understates what an epoch costs. Each row is four seeds of 150 s, and incl
 | An LP moves to a quieter replica that has room | 174/241/333 | 4.2% | 78-87 |
 | Quiet nodes pass LPs on to make room; a health check waits 30 ms instead of 75; fewer epochs for returns | 174/229/315 | 3.3% | 69-83 |
 
-**Why it works.** In the traces, the quarter of the machines that stalled most in 20 s had 58 to 88% of the stall time beyond 70 ms in the next 40 s.
+**Why it works.** In the traces, the quarter of the machines that stalled most in 20 s had 46 to 77% of the stall time beyond 70 ms in the next 40 s.
 A demotion used only stalls of 150 ms, and left the LPs of a node that was demoted with its substitute, however noisy that was.
 Each node now measures its own waits for a CPU. The moves start no epoch of their own, and none goes to a busy node.
