@@ -17,9 +17,8 @@ struct VerifyOptions {
 };
 
 void run_verify(const VerifyOptions& options) {
-  HttpClient client(options.client);
   const ReplayResult result =
-      get_or_throw(replay_history(client, options.interval));
+      get_or_throw(replay_history(options.client, options.interval));
   const bool is_equal = result.cluster_digest == result.replay_digest;
   if (options.prints_json) {
     const nlohmann::json report = {{"from", format_time(result.from)},
@@ -55,6 +54,11 @@ void add_verify_command(CLI::App& app) {
       "of the retained history, or the last model upgrade");
   add_time_option(command, "--at", options->interval.to,
                   "Compare at this time; default: the commit point");
+  command
+      .add_option("--threads", options->interval.thread_count,
+                  "Parts of the interval that are replayed at once; default: "
+                  "by the cores and the size of the plant")
+      ->check(CLI::Range(1, 256));
   command.add_flag("--json", options->prints_json, "Print one JSON object");
   command.callback([options] { run_verify(*options); });
 }

@@ -3,19 +3,30 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <future>
 #include <nlohmann/json.hpp>
+#include <semaphore>
+#include <thread>
 
+#include "absl/cleanup/cleanup.h"
+#include "base/record_codec.h"
 #include "cluster/version_history.h"
-#include "formats/readings_file.h"
 #include "history/codec.h"
 #include "kernel/sequential_engine.h"
 #include "model/live_plant.h"
 #include "model/plant_version.h"
-#include "plant/definition/sensors.h"
 #include "plant/model/plant_model.h"
 
 namespace twinwarp {
 namespace {
+
+// A node serves a few exports at once, and refuses more for their memory.
+constexpr std::ptrdiff_t kMaxRequestCount = 3;
+// A shorter part would cost more for its snapshot than it saves.
+constexpr Duration kMinPartLength = 30 * kSecond;
+// Over all threads, each of which has the whole plant's state.
+constexpr std::size_t kMaxReplayedObjectCount = 1'000'000;
+constexpr std::size_t kMaxExportBufferCount = 500'000;
 
 absl::StatusOr<std::string> fetch_body(HttpClient& client,
                                        const std::string& target) {
@@ -90,6 +101,95 @@ absl::StatusOr<Snapshot> fetch_snapshot(HttpClient& client, LpIndex lp_count,
   return merge_snapshots(std::move(parts));
 }
 
+// Limits the concurrent requests of all threads.
+class RequestLimiter {
+ public:
+  template <typename Function>
+  auto run_request(Function send_request) {
+    slots_.acquire();
+    const auto release = absl::MakeCleanup([this] { slots_.release(); });
+    return send_request();
+  }
+
+ private:
+  std::counting_semaphore<> slots_{kMaxRequestCount};
+};
+
+// A ReadingSource. Buffers a small export, so that its replay occupies no slot.
+absl::Status read_buffered_export(HttpClient& client, RequestLimiter& limiter,
+                                  Time from, Time to,
+                                  const ReadingConsumer& consume) {
+  std::vector<Reading> buffer;
+  const auto append_readings = [&](std::span<const Reading> readings) {
+    buffer.insert(buffer.end(), readings.begin(), readings.end());
+    return buffer.size() < kMaxExportBufferCount
+               ? absl::OkStatus()
+               : consume(std::exchange(buffer, {}));
+  };
+  TWINWARP_RETURN_IF_ERROR(limiter.run_request([&] {
+    return stream_export(client, "/v1/readings", from, to, append_readings);
+  }));
+  return consume(buffer);
+}
+
+struct ReplayedPart {
+  Time end_time = 0;
+  std::string start_digest;
+  std::string end_digest;
+  std::uint64_t reading_count = 0;
+  std::uint64_t event_count = 0;
+};
+
+// `origin` is at or before `from`.
+absl::StatusOr<ReplayedPart> replay_part(const ClientOptions& options,
+                                         RequestLimiter& limiter,
+                                         const Replay& origin, Time from,
+                                         Time to) {
+  HttpClient client(options);
+  TWINWARP_ASSIGN_OR_RETURN(
+      Replay replay,
+      from == origin.get_snapshot().time ? origin : limiter.run_request([&] {
+        return origin.fork_at(client, from);
+      }));
+  ReplayedPart part{to, format_digest(compute_digest(replay.get_snapshot()))};
+  TWINWARP_RETURN_IF_ERROR(replay.run_until(
+      to, std::bind_front(read_buffered_export, std::ref(client),
+                          std::ref(limiter))));
+  part.end_digest = format_digest(compute_digest(replay.get_snapshot()));
+  part.reading_count = replay.get_reading_count();
+  part.event_count = replay.get_event_count();
+  return part;
+}
+
+// Splits the interval from `origin` to `to` into a part for each thread.
+absl::StatusOr<std::vector<ReplayedPart>> replay_parts(
+    const ClientOptions& options, const Replay& origin, Time to,
+    std::int64_t thread_count) {
+  const Time from = origin.get_snapshot().time;
+  if (thread_count == 0) {
+    thread_count = std::min<std::int64_t>(
+        {std::thread::hardware_concurrency(), (to - from) / kMinPartLength,
+         static_cast<std::int64_t>(kMaxReplayedObjectCount /
+                                   origin.get_snapshot().objects.size())});
+  }
+  thread_count = std::max<std::int64_t>(1, std::min(thread_count, to - from));
+  const Duration length = (to - from) / thread_count;
+  RequestLimiter limiter;
+  std::vector<std::future<absl::StatusOr<ReplayedPart>>> results;
+  for (std::int64_t index = 0; index < thread_count; ++index) {
+    const Time begin = from + index * length;
+    results.push_back(
+        std::async(std::launch::async, replay_part, options, std::ref(limiter),
+                   std::cref(origin), begin,
+                   index + 1 < thread_count ? begin + length : to));
+  }
+  std::vector<ReplayedPart> parts;
+  for (auto& result : results) {
+    TWINWARP_ASSIGN_OR_RETURN(parts.emplace_back(), result.get());
+  }
+  return parts;
+}
+
 }  // namespace
 
 absl::StatusOr<PartitionedModel> load_version(const pb::Genesis& genesis,
@@ -99,27 +199,26 @@ absl::StatusOr<PartitionedModel> load_version(const pb::Genesis& genesis,
 }
 
 absl::Status stream_export(HttpClient& client, std::string_view route,
-                           const plant::PlantDefinition& plant, Time from,
-                           Time to, const ReadingConsumer& consume) {
-  std::string text;
-  return client.stream_body(
-      fmt::format("{}?from={}&to={}", route, from, to),
+                           Time from, Time to, const ReadingConsumer& consume) {
+  std::string bytes;
+  const absl::Status status = client.stream_body(
+      fmt::format("{}?from={}&to={}&format=protobuf", route, from, to),
       [&](std::string_view piece) {
-        text += piece;
-        // Empty if there is no line break.
-        const std::string_view lines(text.data(), text.rfind('\n') + 1);
-        if (const std::size_t error = lines.find("{\"error\":");
-            error != std::string_view::npos) {
-          return convert_to_status({503, std::string(lines.substr(error))});
+        std::string_view rest = bytes += piece;
+        while (rest.size() >= sizeof(std::uint32_t) &&
+               rest.size() - sizeof(std::uint32_t) >=
+                   decode_record<std::uint32_t>(rest)) {
+          pb::Readings columns;
+          if (!columns.ParseFromString(std::string(consume_sized_bytes(rest))))
+            return absl::DataLossError("the exported readings are malformed");
+          TWINWARP_RETURN_IF_ERROR(consume(unpack_readings(columns)));
         }
-        TWINWARP_ASSIGN_OR_RETURN(
-            const std::vector<Reading> readings,
-            parse_readings_json_lines(lines, [&](std::string_view name) {
-              return plant::find_sensor(plant, name);
-            }));
-        text.erase(0, lines.size());
-        return consume(readings);
+        bytes.erase(0, bytes.size() - rest.size());
+        return absl::OkStatus();
       });
+  // As a size, the start of an error line exceeds that of any message.
+  if (bytes.starts_with("{\"error\":")) return convert_to_status({503, bytes});
+  return status;
 }
 
 absl::StatusOr<Replay> Replay::start_at(HttpClient& client, Time time) {
@@ -145,6 +244,18 @@ absl::StatusOr<Replay> Replay::start_at(HttpClient& client, pb::Genesis genesis,
            : create_initial_snapshot(*replay.model_.model,
                                      genesis.start_time()));
   replay.genesis_ = std::move(genesis);
+  return replay;
+}
+
+absl::StatusOr<Replay> Replay::fork_at(HttpClient& client, Time time) const {
+  if (find_version(genesis_, time) != version_)
+    return start_at(client, genesis_, time);
+  Replay replay;
+  TWINWARP_ASSIGN_OR_RETURN(replay.snapshot_,
+                            fetch_snapshot(client, model_.lp_count, time));
+  replay.genesis_ = genesis_;
+  replay.version_ = version_;
+  replay.model_ = model_;
   return replay;
 }
 
@@ -190,8 +301,7 @@ absl::Status Replay::run_version_until(Time time,
   };
   for (Time from = engine.get_time(); from < time;) {
     const Time to = std::min(time, from + kMaxExportLength);
-    TWINWARP_RETURN_IF_ERROR(read_interval(get_plant().get_definition(), from,
-                                           to, execute_readings));
+    TWINWARP_RETURN_IF_ERROR(read_interval(from, to, execute_readings));
     engine.run_until(to);
     from = to;
   }
@@ -200,8 +310,9 @@ absl::Status Replay::run_version_until(Time time,
   return absl::OkStatus();
 }
 
-absl::StatusOr<ReplayResult> replay_history(HttpClient& client,
+absl::StatusOr<ReplayResult> replay_history(const ClientOptions& options,
                                             const ReplayInterval& interval) {
+  HttpClient client(options);
   TWINWARP_ASSIGN_OR_RETURN(
       const auto summary,
       client.request_json(
@@ -233,14 +344,21 @@ absl::StatusOr<ReplayResult> replay_history(HttpClient& client,
   }
   result.from = from.value_or(genesis.start_time());
 
-  TWINWARP_ASSIGN_OR_RETURN(Replay replay,
+  TWINWARP_ASSIGN_OR_RETURN(const Replay origin,
                             Replay::start_at(client, genesis, from));
-  TWINWARP_RETURN_IF_ERROR(replay.run_until(
-      result.time,
-      std::bind_front(stream_export, std::ref(client), "/v1/readings")));
-  result.replay_digest = format_digest(compute_digest(replay.get_snapshot()));
-  result.reading_count = replay.get_reading_count();
-  result.event_count = replay.get_event_count();
+  TWINWARP_ASSIGN_OR_RETURN(
+      const std::vector<ReplayedPart> parts,
+      replay_parts(options, origin, result.time, interval.thread_count));
+  for (auto part = parts.begin(); part != parts.end(); ++part) {
+    result.replay_digest = part->end_digest;
+    result.reading_count += part->reading_count;
+    result.event_count += part->event_count;
+    if (part + 1 != parts.end() && part[1].start_digest != part->end_digest) {
+      result.time = part->end_time;
+      result.cluster_digest = part[1].start_digest;
+      break;
+    }
+  }
   return result;
 }
 

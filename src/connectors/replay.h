@@ -18,16 +18,13 @@ namespace twinwarp {
 inline constexpr Duration kMaxExportLength = 5 * kMinute;
 
 using ReadingConsumer = std::function<absl::Status(std::span<const Reading>)>;
-// Passes the readings of (from, to], in which `plant` applies, to `consume` in
-// time order.
-using ReadingSource =
-    std::function<absl::Status(const plant::PlantDefinition& plant, Time from,
-                               Time to, const ReadingConsumer& consume)>;
+// Passes the readings of (from, to] to `consume` in time order.
+using ReadingSource = std::function<absl::Status(
+    Time from, Time to, const ReadingConsumer& consume)>;
 
 // With the first two arguments bound, the ReadingSource of an export's `route`.
 absl::Status stream_export(HttpClient& client, std::string_view route,
-                           const plant::PlantDefinition& plant, Time from,
-                           Time to, const ReadingConsumer& consume);
+                           Time from, Time to, const ReadingConsumer& consume);
 
 absl::StatusOr<PartitionedModel> load_version(const pb::Genesis& genesis,
                                               VersionIndex version);
@@ -43,6 +40,10 @@ class Replay {
   static absl::StatusOr<Replay> start_at(HttpClient& client,
                                          pb::Genesis genesis,
                                          std::optional<Time> time);
+
+  // Returns a replay that begins with the committed state at the later `time`,
+  // and shares the model if that has the same version.
+  absl::StatusOr<Replay> fork_at(HttpClient& client, Time time) const;
 
   absl::Status run_until(Time time, const ReadingSource& read_interval);
   // Applies the switches at the current time.
@@ -72,10 +73,13 @@ struct ReplayInterval {
   std::optional<Time> from;
   // Absent means the commit point.
   std::optional<Time> to;
+  // 0 selects it by the cores and the size of the plant.
+  unsigned thread_count = 0;
 };
 
 struct ReplayResult {
   Time from = 0;
+  // The end of the interval, or of its first part whose digests differ.
   Time time = 0;
   std::string cluster_digest;
   std::string replay_digest;
@@ -84,9 +88,11 @@ struct ReplayResult {
 };
 
 // Runs the sequential engine on a cluster's plant, seed and exported readings.
-// Memory use does not depend on the length of the interval. Fails for history
-// of an earlier model version, and names the release that can replay it.
-absl::StatusOr<ReplayResult> replay_history(HttpClient& client,
+// Each thread replays one part of the interval from the committed state at its
+// start. Memory use does not depend on the length of the interval. Fails for
+// history of an earlier model version, and names the release that can replay
+// it.
+absl::StatusOr<ReplayResult> replay_history(const ClientOptions& options,
                                             const ReplayInterval& interval);
 
 }  // namespace twinwarp

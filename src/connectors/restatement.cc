@@ -24,17 +24,16 @@ class RestatedReadings {
   // Must precede read_interval, for the whole interval in order.
   absl::Status find_closed_outages(const plant::PlantDefinition& plant,
                                    Time from, Time to) {
-    return merge_exports(
-        plant, from, to, [&](const Reading& reading, bool is_late) {
-          if (!is_late && is_outage_reading(reading)) {
-            open_outages_.emplace(reading.sensor, reading.time);
-          } else if (is_late) {
-            close_outage(plant, reading.sensor);
-          } else {
-            open_outages_.erase(reading.sensor);
-          }
-          return absl::OkStatus();
-        });
+    return merge_exports(from, to, [&](const Reading& reading, bool is_late) {
+      if (!is_late && is_outage_reading(reading)) {
+        open_outages_.emplace(reading.sensor, reading.time);
+      } else if (is_late) {
+        close_outage(plant, reading.sensor);
+      } else {
+        open_outages_.erase(reading.sensor);
+      }
+      return absl::OkStatus();
+    });
   }
 
   // A forwarded buffer has no reading of a gate whose station has stopped. The
@@ -53,9 +52,9 @@ class RestatedReadings {
   }
 
   // A ReadingSource.
-  absl::Status read_interval(const plant::PlantDefinition& plant, Time from,
-                             Time to, const ReadingConsumer& consume) {
-    return merge_exports(plant, from, to, [&](Reading reading, bool is_late) {
+  absl::Status read_interval(Time from, Time to,
+                             const ReadingConsumer& consume) {
+    return merge_exports(from, to, [&](Reading reading, bool is_late) {
       if (is_late) {
         ++late_count_;
         newest_late_times_[reading.sensor] = reading.time;
@@ -101,8 +100,7 @@ class RestatedReadings {
   }
 
   // Visits both exports in ReadingOrder.
-  absl::Status merge_exports(const plant::PlantDefinition& plant, Time from,
-                             Time to, Visitor visit) {
+  absl::Status merge_exports(Time from, Time to, Visitor visit) {
     std::deque<Reading> late;
     const auto add_late_readings = [&](std::span<const Reading> readings) {
       late.insert(late.end(), readings.begin(), readings.end());
@@ -123,11 +121,10 @@ class RestatedReadings {
     };
     for (Time end_time = 0; from < to; from = end_time) {
       end_time = std::min(to, from + kLateWindowLength);
-      TWINWARP_RETURN_IF_ERROR(stream_export(client_, "/v1/late-readings",
-                                             plant, from, end_time,
-                                             add_late_readings));
-      TWINWARP_RETURN_IF_ERROR(stream_export(client_, "/v1/readings", plant,
-                                             from, end_time, visit_history));
+      TWINWARP_RETURN_IF_ERROR(stream_export(client_, "/v1/late-readings", from,
+                                             end_time, add_late_readings));
+      TWINWARP_RETURN_IF_ERROR(stream_export(client_, "/v1/readings", from,
+                                             end_time, visit_history));
       TWINWARP_RETURN_IF_ERROR(visit_late_readings({kMaxTime}));
     }
     return absl::OkStatus();

@@ -24,21 +24,10 @@ absl::StatusOr<NamedReading> parse_line(simdjson::dom::parser& parser,
   return parse_reading_json(element);
 }
 
-// Calls `handle_line(line_number, reading)` for each line that is not blank.
-template <typename Function>
-void parse_lines(std::string_view text, Function handle_line) {
-  simdjson::dom::parser parser;
-  for (std::size_t line_number = 1; !text.empty(); ++line_number) {
-    const std::string_view line = text.substr(0, text.find('\n'));
-    text.remove_prefix(std::min(text.size(), line.size() + 1));
-    if (line.find_first_not_of(" \t\r") == std::string_view::npos) continue;
-    handle_line(line_number, parse_line(parser, line));
-  }
-}
-
 void read_json_lines(std::string_view text, ReadingCollector& collector) {
-  parse_lines(text, [&](std::size_t line_number,
-                        const absl::StatusOr<NamedReading>& reading) {
+  simdjson::dom::parser parser;
+  const auto read_line = [&](std::size_t line_number, std::string_view line) {
+    const absl::StatusOr<NamedReading> reading = parse_line(parser, line);
     collector.start_row(line_number);
     if (!reading.ok()) return collector.add_error(0, reading.status());
     const auto sensor = collector.accept_series(0, {.tag = reading->sensor});
@@ -54,7 +43,13 @@ void read_json_lines(std::string_view text, ReadingCollector& collector) {
     collector.add_sample(
         0, *sensor,
         {.time = reading->time, .value = value, .sequence = reading->sequence});
-  });
+  };
+  for (std::size_t line_number = 1; !text.empty(); ++line_number) {
+    const std::string_view line = text.substr(0, text.find('\n'));
+    text.remove_prefix(std::min(text.size(), line.size() + 1));
+    if (line.find_first_not_of(" \t\r") != std::string_view::npos)
+      read_line(line_number, line);
+  }
 }
 
 }  // namespace
@@ -87,30 +82,6 @@ absl::StatusOr<ReadingsFile> load_plant_readings(
   if (file.ok()) return file;
   return absl::InvalidArgumentError(fmt::format(
       "{}: {}", path.string(), std::string(file.status().message())));
-}
-
-absl::StatusOr<std::vector<Reading>> parse_readings_json_lines(
-    std::string_view text, const SensorResolver& resolve_sensor) {
-  std::vector<Reading> readings;
-  absl::Status status;
-  parse_lines(text, [&](std::size_t line_number,
-                        const absl::StatusOr<NamedReading>& reading) {
-    const std::optional<SensorIndex> sensor =
-        reading.ok() ? resolve_sensor(reading->sensor) : std::nullopt;
-    if (sensor) {
-      readings.push_back(
-          {reading->time, *sensor, reading->sequence, reading->value});
-      return;
-    }
-    status.Update(absl::InvalidArgumentError(fmt::format(
-        "line {}: {}", line_number,
-        reading.ok() ? fmt::format("sensor=\"{:.200}\" is not in the plant",
-                                   reading->sensor)
-                     : std::string(reading.status().message()))));
-  });
-  TWINWARP_RETURN_IF_ERROR(status);
-  std::ranges::sort(readings, ReadingOrder());
-  return readings;
 }
 
 }  // namespace twinwarp

@@ -47,13 +47,4 @@ absl::StatusOr<ReadingsFile> load_plant_readings(
     const std::filesystem::path& path, const plant::PlantDefinition& plant,
     const ReadingsFileOptions& options = {});
 
-// Returns the index of the sensor `name`, or nothing if there is none.
-using SensorResolver =
-    std::function<std::optional<SensorIndex>(std::string_view name)>;
-
-// Parses the output of GET /v1/readings without any conversion, and returns it
-// in ReadingOrder.
-absl::StatusOr<std::vector<Reading>> parse_readings_json_lines(
-    std::string_view text, const SensorResolver& resolve_sensor);
-
 }  // namespace twinwarp

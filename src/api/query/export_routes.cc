@@ -60,7 +60,8 @@ void add_export_routes(ApiContext& context) {
       {.method = "GET",
        .pattern = "/v1/readings",
        .role = Role::kRead,
-       .query_parameters = {"from", "to", "sensor", "object", "compression"},
+       .query_parameters = {"from", "to", "sensor", "object", "compression",
+                            "format"},
        .confirmation = Confirmation::kBeforeRefusal,
        .handler = bind_context(context, get_readings)});
 }

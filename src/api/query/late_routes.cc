@@ -121,7 +121,8 @@ void add_late_routes(ApiContext& context, LateArchive& archive) {
       {.method = "GET",
        .pattern = "/v1/late-readings",
        .role = Role::kRead,
-       .query_parameters = {"from", "to", "sensor", "object", "compression"},
+       .query_parameters = {"from", "to", "sensor", "object", "compression",
+                            "format"},
        .confirmation = Confirmation::kBeforeRefusal,
        .handler = std::bind_front(get_late_readings, std::ref(context),
                                   std::ref(archive))});

@@ -7,16 +7,20 @@
 #include <set>
 
 #include "base/compression.h"
+#include "base/record_codec.h"
 #include "client/reading_json.h"
+#include "history/codec.h"
 #include "http/request_parsing.h"
 #include "plant/definition/sensors.h"
 
 namespace twinwarp {
 namespace {
 
-constexpr std::size_t kChunkReadingCount = 1024;
-// An estimate for encrypting and sending one line.
-constexpr Duration kLineTransferDuration = kMicrosecond;
+// A chunk so has about 128 KiB.
+constexpr std::size_t kJsonChunkReadingCount = 1024;
+constexpr std::size_t kProtobufChunkReadingCount = 8192;
+// An estimate for encrypting and sending one KiB.
+constexpr Duration kKibibyteTransferDuration = 8 * kMicrosecond;
 // The lowest level with entropy coding, which digits need.
 constexpr int kExportCompressionLevel = 1;
 constexpr int kMaxAttemptCount = 10;
@@ -49,6 +53,20 @@ std::string format_lines(const plant::PlantDefinition& plant,
   return lines;
 }
 
+std::string format_columns(const plant::PlantDefinition& plant,
+                           const ExportSelection& selection,
+                           std::span<const Reading> readings) {
+  pb::Readings columns;
+  for (const Reading& reading : readings) {
+    if (selection.matches_names(plant, reading))
+      append_reading(reading, columns);
+  }
+  std::string bytes;
+  if (!columns.headers().empty())
+    append_sized_bytes(bytes, columns.SerializeAsString());
+  return bytes;
+}
+
 }  // namespace
 
 bool ReadingFilter::matches_reading(const plant::PlantDefinition& plant,
@@ -77,10 +95,17 @@ absl::StatusOr<ExportSelection> parse_export_selection(
     return absl::InvalidArgumentError(
         fmt::format("compression={} must be zstd", quote_text(*compression)));
   }
-  auto selection =
+  const std::string_view format = request.find_query("format").value_or("json");
+  if (format != "json" && format != "protobuf") {
+    return absl::InvalidArgumentError(
+        fmt::format("format={} must be json or protobuf", quote_text(format)));
+  }
+  TWINWARP_ASSIGN_OR_RETURN(
+      ExportSelection selection,
       select_exported_readings(context, request.find_query("sensor"),
-                               request.find_query("object"), interval);
-  if (selection.ok()) selection->is_compressed = compression.has_value();
+                               request.find_query("object"), interval));
+  selection.is_compressed = compression.has_value();
+  selection.is_protobuf = format == "protobuf";
   return selection;
 }
 
@@ -137,9 +162,11 @@ void ReadingExport::start_response(const Responder& responder) {
     const bool is_compressed = self->selection_.is_compressed;
     // A zstd file has at least one frame.
     if (is_compressed && lines.empty()) lines = compress_bytes("");
+    const char* const content_type = self->selection_.is_protobuf
+                                         ? "application/x-protobuf"
+                                         : "application/x-ndjson";
     responder.send_response(
-        {.content_type =
-             is_compressed ? "application/zstd" : "application/x-ndjson",
+        {.content_type = is_compressed ? "application/zstd" : content_type,
          .body = std::move(lines),
          .chunk_source = std::bind_front(&ReadingExport::read_chunk, self)});
   }));
@@ -169,18 +196,23 @@ void ReadingExport::read_chunk(const Callback<std::string>& done) {
     return read_next_window(done);
   }
   const auto chunk = std::span(readings_).subspan(
-      offset_, std::min(kChunkReadingCount, readings_.size() - offset_));
+      offset_, std::min(selection_.is_protobuf ? kProtobufChunkReadingCount
+                                               : kJsonChunkReadingCount,
+                        readings_.size() - offset_));
   offset_ += chunk.size();
-  context_.service.get_query_service().get_plant_scheduler().charge_time(
-      std::ssize(chunk) * kLineTransferDuration);
   context_.query_worker.run_task(
       [plant = context_.get_plant(), self = shared_from_this(), chunk] {
-        std::string lines = format_lines(*plant, self->selection_, chunk);
+        std::string lines =
+            (self->selection_.is_protobuf ? format_columns : format_lines)(
+                *plant, self->selection_, chunk);
         return self->selection_.is_compressed && !lines.empty()
                    ? compress_bytes(lines, kExportCompressionLevel)
                    : lines;
       },
       [self = shared_from_this(), done](std::string lines) {
+        self->context_.service.get_query_service()
+            .get_plant_scheduler()
+            .charge_time(std::ssize(lines) * kKibibyteTransferDuration / 1024);
         lines.empty() ? self->read_chunk(done) : done(std::move(lines));
       });
   has_started_ = true;

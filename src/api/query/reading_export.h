@@ -41,9 +41,10 @@ struct ExportSelection {
   std::string sensor_name;
   std::string object_name;
   bool is_compressed = false;
+  bool is_protobuf = false;
 };
 
-// From the query parameters "sensor", "object" and "compression".
+// From the query parameters "sensor", "object", "compression" and "format".
 absl::StatusOr<ExportSelection> parse_export_selection(
     const ApiContext& context, const HttpRequest& request, Interval interval);
 
@@ -51,7 +52,8 @@ absl::StatusOr<ExportSelection> select_exported_readings(
     const ApiContext& context, std::optional<std::string_view> sensor_name,
     std::optional<std::string_view> object_name, Interval interval);
 
-// Streams readings as JSON Lines, holding one window of them at a time.
+// Streams readings as JSON Lines or Protobuf, holding one window of them at a
+// time.
 class ReadingExport : public std::enable_shared_from_this<ReadingExport> {
  public:
   virtual ~ReadingExport() = default;

@@ -3,6 +3,7 @@
 import contextlib
 import http.server
 import json
+import re
 import threading
 import time
 
@@ -27,12 +28,16 @@ def export_readings(cluster, *options):
 @contextlib.contextmanager
 def serve_history_without_a_reading(cluster):
     """Yields the URL of a proxy that omits the first exported reading."""
+    first_time = parse_time(export_readings(cluster)[0]["time"])
 
     class Handler(http.server.BaseHTTPRequestHandler):
         def do_GET(self):
-            body = cluster.send_until_decided("GET", self.path).body
-            if self.path.startswith("/v1/readings"):
-                body = body.partition(b"\n")[2]
+            path = self.path
+            interval = re.match(r"/v1/readings\?from=(\d+)&to=(\d+)", path)
+            if interval and int(interval[1]) < first_time:
+                begin = min(first_time, int(interval[2]))
+                path = path.replace(f"from={interval[1]}", f"from={begin}")
+            body = cluster.send_until_decided("GET", path).body
             self.send_response(200)
             self.send_header("Content-Length", len(body))
             self.end_headers()
@@ -44,8 +49,11 @@ def serve_history_without_a_reading(cluster):
         server.shutdown()
 
 
-def test_verify_replays_all_history_or_an_interval(fed_cluster):
-    whole = run_twinwarp_json("verify", "--url", fed_cluster.urls[1])
+@pytest.mark.parametrize("thread_count", [1, 7])
+def test_verify_replays_all_history_or_an_interval(fed_cluster, thread_count):
+    whole = run_twinwarp_json(
+        "verify", "--url", fed_cluster.urls[1], "--threads", thread_count
+    )
     readings = export_readings(fed_cluster, "--to", whole["time"])
     times = [reading["time"] for reading in readings]
     assert len(times) > 1000 and times == sorted(times)
@@ -61,9 +69,12 @@ def test_verify_replays_all_history_or_an_interval(fed_cluster):
     assert part["reading_count"] == sum(start < time <= end for time in times)
 
 
-def test_verify_exits_with_1_if_a_reading_is_missing(fed_cluster):
+@pytest.mark.parametrize("thread_count", [1, 7])
+def test_verify_exits_with_1_if_a_reading_is_missing(fed_cluster, thread_count):
     with serve_history_without_a_reading(fed_cluster) as url:
-        result = run_twinwarp("verify", "--url", url, "--json", check=False)
+        result = run_twinwarp(
+            "verify", "--url", url, "--json", "--threads", thread_count, check=False
+        )
     report = json.loads(result.stdout)
     assert result.returncode == 1
     assert report["cluster_digest"] != report["replay_digest"]
