@@ -15,7 +15,7 @@ from harness.deployment import add_deployment_options, open_deployment
 from harness.feed import run_feed
 
 # See "Segment files" in docs/formats.md.
-_TABLE_FORMAT = "<256Q"
+TABLE_FORMAT = "<256Q"
 _RECORD_HEADER_BYTES = 32
 _SAMPLE_COUNT = 11
 
@@ -32,12 +32,18 @@ def compute_interval_bytes(directory: Path) -> float:
     """Returns the mean size of the segments of one interval, over all copies."""
     total_bytes = 0.0
     for lp_directory in directory.glob("*/database/segments/[0-9]*"):
-        sizes: list[int] = []
+        sizes: list[float] = []
         for path in lp_directory.iterdir():
             with path.open("rb") as file:
-                table = file.read(struct.calcsize(_TABLE_FORMAT))
-            sizes += filter(None, struct.unpack(_TABLE_FORMAT, table)[1::2])
-        total_bytes += sum(sizes) / len(sizes) - _RECORD_HEADER_BYTES
+                table = file.read(struct.calcsize(TABLE_FORMAT))
+            numbers = struct.unpack(TABLE_FORMAT, table)
+            # The segments of a block share a record.
+            sizes += [
+                (size - _RECORD_HEADER_BYTES) / numbers[::2].count(offset)
+                for offset, size in zip(numbers[::2], numbers[1::2])
+                if size
+            ]
+        total_bytes += sum(sizes) / len(sizes)
     return total_bytes
 
 

@@ -127,6 +127,8 @@ struct NodeContext {
   const pb::Member self;
   const std::uint32_t configured_node_count;
   const std::size_t memory_budget_bytes;
+  // See Compactor.
+  const std::size_t block_source_bytes;
   const bool has_unbounded_optimism;
   const pb::Genesis& genesis;
   // See ModelStore::get_newest_model.

@@ -30,8 +30,11 @@ packed::Word read_state_word(std::string_view state, std::uint32_t offset) {
 
 }  // namespace
 
-EntryCollector::EntryCollector(Snapshot checkpoint, Time end_time)
-    : checkpoint_(std::move(checkpoint)), end_time_(end_time) {
+EntryCollector::EntryCollector(Snapshot checkpoint, Time end_time,
+                               std::size_t size_factor)
+    : checkpoint_(std::move(checkpoint)),
+      end_time_(end_time),
+      size_factor_(size_factor) {
   last_changes_.reserve(checkpoint_.objects.size());
   for (const ObjectState& state : checkpoint_.objects)
     last_changes_.push_back({checkpoint_.time, state});
@@ -43,7 +46,7 @@ EntryCollector::Progress EntryCollector::collect_part(const Segment& segment) {
   if (progress == Progress::kComplete)
     progress = collect_chunks(segment.events, event_index_, weight);
   if (progress != Progress::kComplete) return progress;
-  return word_count_ < kMaxMeanChangedWordCount * entries_.size()
+  return word_count_ <= kMaxMeanChangedWordCount * entries_.size()
              ? Progress::kComplete
              : Progress::kUnsupported;
 }
@@ -68,7 +71,8 @@ EntryCollector::Progress EntryCollector::collect_chunks(
     weight += chunk.get_summary().weight;
     for (const Entry& entry : chunk.read_entries(buffer)) {
       if (get_entry_time(entry) > end_time_) continue;
-      if (entries_.size() == kMaxCollectedEntryCount || !add_entry(entry))
+      if (entries_.size() == size_factor_ * kMaxCollectedEntryCount ||
+          !add_entry(entry))
         return Progress::kUnsupported;
     }
   }
@@ -91,7 +95,7 @@ bool EntryCollector::add_entry(const StateChange& change) {
   state_bytes_ += bytes.size();
   if (!position || change.time <= last_changes_[*position].time ||
       bytes.size() > kStateHeaderSize + kMaxStateSize ||
-      state_bytes_ > kMaxCollectedStateBytes) {
+      state_bytes_ > size_factor_ * kMaxCollectedStateBytes) {
     return false;
   }
   StateChange& previous = last_changes_[*position];

@@ -17,17 +17,19 @@ namespace twinwarp {
 // must stay the same.
 class EntryCollector {
  public:
-  // kUnsupported: there is no entry, the entries are too many or too large, or
-  // a block cannot represent one, such as a second change of an object at one
-  // time.
+  // kUnsupported: the entries are too many or too large, or a block cannot
+  // represent one, such as a second change of an object at one time.
   enum class Progress : std::uint8_t { kPartial, kComplete, kUnsupported };
 
-  EntryCollector(Snapshot checkpoint, Time end_time);
+  // `size_factor` multiplies the limits, which suit the protocol thread.
+  EntryCollector(Snapshot checkpoint, Time end_time,
+                 std::size_t size_factor = 1);
   EntryCollector(const EntryCollector&) = delete;
   EntryCollector& operator=(const EntryCollector&) = delete;
 
   // Must not be called after it has returned kUnsupported.
   Progress collect_part(const Segment& segment);
+  bool has_entries() const { return !entries_.empty(); }
   // Requires: kComplete. Must be the last call.
   std::string pack_block();
 
@@ -42,6 +44,7 @@ class EntryCollector {
 
   Snapshot checkpoint_;
   const Time end_time_;
+  const std::size_t size_factor_;
   // Of the next chunks.
   std::size_t change_index_ = 0;
   std::size_t event_index_ = 0;

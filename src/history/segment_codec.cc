@@ -15,15 +15,16 @@
 namespace twinwarp {
 namespace {
 
-// journal/sealing.md has the time and the compression ratio of a part.
-constexpr std::size_t kPartReadingCount = 2048;
 // Fewer readings take less space in the last frame than in one of their own.
 constexpr std::size_t kMinPartReadingCount = 64;
 // About 6 MiB of readings.
 constexpr std::size_t kMaxUnpackedPartCount = 64;
 constexpr std::size_t kReservedBytesPerReading = 24;
-// No zstd frame starts with it.
+// No zstd frame starts with these.
 constexpr std::string_view kLinkMagic = "link";
+constexpr std::string_view kBlockMagic = "blck";
+constexpr std::size_t kBlockHeaderSize =
+    kBlockMagic.size() + sizeof(BlockRange);
 
 // Packs the entries through `end_time`, and advances the chunk `index` to
 // `end_index`.
@@ -40,7 +41,8 @@ class SegmentReader {
  public:
   // Decodes the last frame.
   absl::Status open_segment(std::string_view encoded) {
-    TWINWARP_ASSIGN_OR_RETURN(frames_, split_frames(encoded));
+    TWINWARP_ASSIGN_OR_RETURN(frames_,
+                              split_frames(remove_block_header(encoded)));
     TWINWARP_RETURN_IF_ERROR(parse_frame(frames_.back(), last_part_));
     if (!last_part_.has_checkpoint() ||
         last_part_.preceding_part_count() != frames_.size() - 1) {
@@ -114,17 +116,19 @@ class SegmentReader {
 };
 
 absl::StatusOr<std::vector<Reading>> list_part_readings(
-    const pb::Segment& part, std::optional<SensorIndex> sensor = std::nullopt) {
+    const pb::Segment& part, const ColumnSelection& selection) {
   if (part.has_sensor_columns())
-    return unpack_sensor_columns(part.sensor_columns(), sensor);
+    return unpack_sensor_columns(part.sensor_columns(), selection);
   return unpack_readings(part.readings());
 }
 
 absl::Status unpack_part_readings(const pb::Segment& part,
                                   const SegmentSelection& selection,
                                   ReadingSet& readings) {
-  TWINWARP_ASSIGN_OR_RETURN(const std::vector<Reading> unpacked,
-                            list_part_readings(part, selection.sensor));
+  TWINWARP_ASSIGN_OR_RETURN(
+      const std::vector<Reading> unpacked,
+      list_part_readings(part,
+                         {selection.sensor, selection.from, selection.to}));
   for (const Reading& reading : unpacked) {
     if (selection.from < reading.time && reading.time <= selection.to &&
         reading.sensor == selection.sensor.value_or(reading.sensor)) {
@@ -181,7 +185,11 @@ void SegmentEncoder::pack_changes_and_events(const Segment& segment) {
 
 bool SegmentEncoder::collect_entry_part(const Segment& segment) {
   const EntryCollector::Progress progress = collector_->collect_part(segment);
-  if (progress == EntryCollector::Progress::kUnsupported) collector_.reset();
+  if (progress == EntryCollector::Progress::kUnsupported ||
+      (progress == EntryCollector::Progress::kComplete &&
+       !collector_->has_entries())) {
+    collector_.reset();
+  }
   return progress == EntryCollector::Progress::kPartial;
 }
 
@@ -221,7 +229,7 @@ bool SegmentEncoder::skip_part(const Segment& segment) {
 std::string SegmentEncoder::encode_reading_part(const Segment& segment) {
   auto [next, last] = get_remaining_readings(segment);
   std::vector<Reading> readings;
-  for (; next != last && readings.size() < kPartReadingCount; ++next)
+  for (; next != last && readings.size() < part_reading_count_; ++next)
     readings.push_back(*next);
   if (readings.size() < kMinPartReadingCount) return "";
   last_encoded_reading_ = readings.back();
@@ -412,7 +420,10 @@ absl::StatusOr<ReadingSet> find_encoded_readings(std::string_view encoded,
       continue;
     }
     TWINWARP_ASSIGN_OR_RETURN(const pb::Segment* part, reader.read_part(index));
-    TWINWARP_ASSIGN_OR_RETURN(const auto readings, list_part_readings(*part));
+    TWINWARP_ASSIGN_OR_RETURN(
+        const auto readings,
+        list_part_readings(
+            *part, {.from = key->time - 1, .to = std::prev(keys.end())->time}));
     for (const Reading& reading : readings) {
       const auto match = keys.lower_bound({reading.time, reading.sensor});
       if (match != keys.end() && match->time == reading.time &&
@@ -444,6 +455,20 @@ std::string encode_segment_link(std::uint64_t target_index) {
 std::optional<std::uint64_t> decode_segment_link(std::string_view encoded) {
   const auto target_index = remove_trailer<std::uint64_t>(encoded);
   return encoded == kLinkMagic ? target_index : std::nullopt;
+}
+
+std::string encode_block(BlockRange range, std::string_view span) {
+  return (std::string(kBlockMagic) + encode_record(range)).append(span);
+}
+
+std::optional<BlockRange> decode_block_range(std::string_view encoded) {
+  if (encoded.size() < kBlockHeaderSize || !encoded.starts_with(kBlockMagic))
+    return std::nullopt;
+  return decode_record<BlockRange>(encoded.substr(kBlockMagic.size()));
+}
+
+std::string_view remove_block_header(std::string_view encoded) {
+  return encoded.substr(decode_block_range(encoded) ? kBlockHeaderSize : 0);
 }
 
 absl::Status check_encoded_segment(std::string_view encoded) {

@@ -20,12 +20,16 @@
 // replaces all changes and events of one sealed segment.
 //
 // A span is stored as its last segment. Each earlier one is a link to that.
+// A block is a span with a header, and is stored as each of its segments.
 namespace twinwarp {
 
 namespace pb {
 class Segment;
 }
 class EntryCollector;
+
+// journal/sealing.md has the time and the compression ratio of a part.
+inline constexpr std::size_t kPartReadingCount = 2048;
 
 // Encodes a segment through `end_time` in steps of bounded cost. Between the
 // steps, the entries through `end_time` must stay the same.
@@ -39,6 +43,9 @@ class SegmentEncoder {
   ReadingRange get_remaining_readings(const Segment& segment) const;
   // For a caller that takes the frames before they reach about `bytes`.
   void limit_reservation(std::size_t bytes) { max_reserved_bytes_ = bytes; }
+  void set_part_reading_count(std::size_t count) {
+    part_reading_count_ = count;
+  }
   void omit_changes_and_events() { entry_end_time_ = kMinTime; }
   // Stores the changes and events as packed history if EntryCollector supports
   // them. Must precede all steps. Requires: the segment has no packed history.
@@ -70,6 +77,7 @@ class SegmentEncoder {
   int compression_level_;
   std::string encoded_;
   std::size_t max_reserved_bytes_ = std::numeric_limits<std::size_t>::max();
+  std::size_t part_reading_count_ = kPartReadingCount;
   std::size_t part_count_ = 0;
   std::vector<Time> reading_part_end_times_;
   std::optional<Reading> last_encoded_reading_;
@@ -119,6 +127,21 @@ absl::StatusOr<ReadingSet> find_encoded_readings(std::string_view encoded,
 std::string encode_segment_link(std::uint64_t target_index);
 // Returns nothing unless `encoded` is a link.
 std::optional<std::uint64_t> decode_segment_link(std::string_view encoded);
+
+// The segments [first_index, last_index] of a block.
+struct BlockRange {
+  bool contains_index(std::uint64_t index) const {
+    return first_index <= index && index <= last_index;
+  }
+
+  std::uint64_t first_index = 0;
+  std::uint64_t last_index = 0;
+};
+std::string encode_block(BlockRange range, std::string_view span);
+// Returns nothing unless `encoded` is a block.
+std::optional<BlockRange> decode_block_range(std::string_view encoded);
+// Returns the span of a block, and any other `encoded` itself.
+std::string_view remove_block_header(std::string_view encoded);
 
 // Verifies that all frames are present and match their checksums.
 absl::Status check_encoded_segment(std::string_view encoded);

@@ -19,6 +19,9 @@ constexpr std::size_t kCacheSize = 4 << 20;
 // Decoding this many bytes takes about 2 ms.
 constexpr std::size_t kMaxWhollySearchedSize = 256 << 10;
 
+// A larger segment is about as large as a block.
+constexpr std::size_t kMaxCompactedSize = 256 << 10;
+
 std::string get_segment_key(SegmentId id) {
   return encode_key(kSegmentPrefix, {id.lp, id.index});
 }
@@ -34,20 +37,38 @@ SegmentIndexSet select_before(const SegmentIndexSet& indexes,
   return selected;
 }
 
+using IndexColumn = google::protobuf::RepeatedField<std::uint64_t>;
+
+SegmentIndexSet decode_ranges(const IndexColumn& begins,
+                              const IndexColumn& ends) {
+  SegmentIndexSet indexes;
+  if (begins.size() != ends.size()) return indexes;
+  for (int index = 0; index < begins.size(); ++index)
+    indexes.add(make_range(begins[index], ends[index]));
+  return indexes;
+}
+
+void encode_ranges(const SegmentIndexSet& indexes, IndexColumn& begins,
+                   IndexColumn& ends) {
+  for (const auto& range : indexes) {
+    begins.Add(boost::icl::first(range));
+    ends.Add(boost::icl::last_next(range));
+  }
+}
+
 }  // namespace
 
 SegmentStore::SegmentStore(Storage& storage) : storage_(storage) {
   storage.scan(encode_key(kIndexesPrefix, {}), get_prefix_end(kIndexesPrefix),
                [this](std::string_view key, std::string_view value) {
                  pb::SegmentRanges ranges;
-                 if (!ranges.ParseFromString(std::string(value)) ||
-                     ranges.begins_size() != ranges.ends_size()) {
-                   return true;
-                 }
-                 for (int index = 0; index < ranges.begins_size(); ++index) {
-                   indexes_[decode_key(key)].add(
-                       make_range(ranges.begins(index), ranges.ends(index)));
-                 }
+                 if (!ranges.ParseFromString(std::string(value))) return true;
+                 const auto indexes =
+                     decode_ranges(ranges.begins(), ranges.ends());
+                 if (indexes.empty()) return true;
+                 indexes_[decode_key(key)] = indexes;
+                 compact_indexes_[decode_key(key)] = decode_ranges(
+                     ranges.compact_begins(), ranges.compact_ends());
                  return true;
                });
 }
@@ -68,6 +89,7 @@ void SegmentStore::store_span(SegmentId first, SegmentIndex last_index,
   }
   segments[last_index] = std::move(encoded);
   store_segments(first.lp, std::move(segments), {}, std::move(prefix));
+  if (first.index < last_index) mark_compact(first, last_index + 1);
 }
 
 void SegmentStore::store_segments(LpIndex lp,
@@ -77,11 +99,23 @@ void SegmentStore::store_segments(LpIndex lp,
   WriteBatch batch;
   std::vector<SegmentId> ids;
   for (auto& [index, encoded] : segments) {
-    const SegmentId id = ids.emplace_back(SegmentId{lp, index});
-    unsynced_[id] = {
-        .rest = std::make_shared<const std::string>(std::move(encoded))};
-    batch.put(get_segment_key(id), unsynced_[id].rest);
-    indexes_[lp].add(index);
+    const auto bytes = std::make_shared<const std::string>(std::move(encoded));
+    const std::optional<BlockRange> block = decode_block_range(*bytes);
+    const BlockRange range = block.value_or(BlockRange{index, index});
+    for (SegmentId id{lp, std::max(range.first_index,
+                                   std::min(index, expired_ends_[lp]))};
+         id.index <= range.last_index; ++id.index) {
+      ids.push_back(id);
+      unsynced_[id] = {.rest = bytes};
+      batch.put(get_segment_key(id), bytes);
+      indexes_[lp].add(id.index);
+      if (block || decode_segment_link(*bytes) || !prefix.empty() ||
+          bytes->size() > kMaxCompactedSize) {
+        compact_indexes_[lp].add(id.index);
+      } else {
+        compact_indexes_[lp].subtract(id.index);
+      }
+    }
   }
   if (!prefix.empty()) {
     batch.spilled_prefixes[get_segment_key(ids.back())] = prefix;
@@ -159,7 +193,10 @@ std::optional<std::string> SegmentStore::reconcile_read(
 std::optional<std::string> SegmentStore::read_stored_or_cached(SegmentId id) {
   if (auto encoded = read_encoded_segment(id)) return encoded;
   for (const auto& [cached_id, encoded] : cached_copies_) {
-    if (cached_id == id) return encoded;
+    const std::optional<BlockRange> block = decode_block_range(encoded);
+    if (cached_id == id ||
+        (cached_id.lp == id.lp && block && block->contains_index(id.index)))
+      return encoded;
   }
   return std::nullopt;
 }
@@ -169,8 +206,12 @@ std::optional<std::string> SegmentStore::read_link_target(SegmentId& id) {
   const auto target_index =
       encoded ? decode_segment_link(*encoded) : std::nullopt;
   if (!target_index) return encoded;
-  id.index = *target_index;
-  return read_stored_or_cached(id);
+  const SegmentIndex link_index = std::exchange(id.index, *target_index);
+  encoded = read_stored_or_cached(id);
+  // No span is compacted, so a block here would lack the link's history.
+  const auto block = encoded ? decode_block_range(*encoded) : std::nullopt;
+  if (block && !block->contains_index(link_index)) return std::nullopt;
+  return encoded;
 }
 
 std::shared_ptr<const Segment> SegmentStore::read_segment(SegmentId id) {
@@ -184,7 +225,8 @@ std::shared_ptr<const Segment> SegmentStore::search_segment(
   if (auto cached = find_cached(id)) return cached;
   const std::optional<std::string> encoded = read_link_target(id);
   if (!encoded) return nullptr;
-  if (encoded->size() > kMaxWhollySearchedSize) {
+  if (encoded->size() > kMaxWhollySearchedSize ||
+      decode_block_range(*encoded)) {
     if (auto found = find_encoded_readings(*encoded, keys); found.ok()) {
       return std::make_shared<Segment>(Segment{.readings = *std::move(found)});
     }
@@ -224,6 +266,16 @@ SegmentIndexSet SegmentStore::find_missing(LpIndex lp, SegmentIndex begin,
     missing -= found->second;
   }
   return missing;
+}
+
+SegmentIndexSet SegmentStore::find_uncompacted(LpIndex lp) const {
+  const auto stored = indexes_.find(lp);
+  if (stored == indexes_.end()) return {};
+  return stored->second - compact_indexes_.at(lp);
+}
+
+void SegmentStore::mark_compact(SegmentId first, SegmentIndex end) {
+  compact_indexes_[first.lp].add(make_range(first.index, end));
 }
 
 SegmentIndex SegmentStore::find_span_begin(SegmentId id) {
@@ -344,13 +396,14 @@ void SegmentStore::write_indexes(LpIndex lp, WriteBatch& batch) {
   std::string key = encode_key(kIndexesPrefix, {lp});
   if (indexes_[lp].empty()) {
     indexes_.erase(lp);
+    compact_indexes_.erase(lp);
     return batch.erase(std::move(key));
   }
   pb::SegmentRanges ranges;
-  for (const auto& range : indexes_[lp]) {
-    ranges.add_begins(boost::icl::first(range));
-    ranges.add_ends(boost::icl::last_next(range));
-  }
+  encode_ranges(indexes_[lp], *ranges.mutable_begins(), *ranges.mutable_ends());
+  encode_ranges(compact_indexes_[lp] &= indexes_[lp],
+                *ranges.mutable_compact_begins(),
+                *ranges.mutable_compact_ends());
   batch.put(std::move(key), ranges.SerializeAsString());
 }
 

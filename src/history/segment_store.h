@@ -18,9 +18,11 @@ namespace twinwarp {
 
 using SegmentIndexSet = boost::icl::interval_set<SegmentIndex>;
 
-// The sealed segments on one node's disk. They are committed and immutable, so
-// any copy is as good as another, however old its disk. The stored list of them
-// is only a claim: reads and the Scrubber correct it in both directions.
+// The sealed segments on one node's disk. Their history is committed, so any
+// copy is as good as another, however old its disk. A block is a copy of each
+// of its segments, and replaces them when it is stored as one. The stored list
+// of them is only a claim: reads and the Scrubber correct it in both
+// directions.
 class SegmentStore {
  public:
   explicit SegmentStore(Storage& storage);
@@ -54,13 +56,20 @@ class SegmentStore {
   // Reads [first.index, end) until `visit` is false.
   void read_encoded_segments(SegmentId first, SegmentIndex end,
                              Storage::SegmentVisit visit);
-  // These three follow a link. This one sets `id` to its target.
+  // These three follow a link. This one sets `id` to its target, and may return
+  // a block.
   std::optional<std::string> read_link_target(SegmentId& id);
   std::shared_ptr<const Segment> read_segment(SegmentId id);
   // Like read_segment, but the result may have nothing except the readings with
   // the time and sensor of one of `keys`.
   std::shared_ptr<const Segment> search_segment(SegmentId id,
                                                 const ReadingSet& keys);
+
+  // The stored segments that may be worth compacting. A segment is one from
+  // when it is stored until it is in a block, or marked.
+  SegmentIndexSet find_uncompacted(LpIndex lp) const;
+  // Becomes durable with the LP's next write.
+  void mark_compact(SegmentId first, SegmentIndex end);
 
   bool contains_segment(SegmentId id) const;
   // Returns the indexes in [begin, end) that are not stored.
@@ -119,6 +128,8 @@ class SegmentStore {
   Storage& storage_;
   // No set is empty.
   std::map<LpIndex, SegmentIndexSet> indexes_;
+  // Stored segments that are in a block or a span, or cannot be in one.
+  std::map<LpIndex, SegmentIndexSet> compact_indexes_;
   // The argument of the last expire_segments for each LP.
   std::map<LpIndex, SegmentIndex> expired_ends_;
   // Segments that Storage::read may not observe yet.

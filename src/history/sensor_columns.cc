@@ -143,8 +143,9 @@ struct PackedSample {
 
 // Returns them in the order of their sensors.
 absl::StatusOr<std::vector<PackedSample>> unpack_samples(
-    const pb::SensorColumns& columns, std::size_t time_count,
-    std::optional<SensorIndex> selected_sensor) {
+    const pb::SensorColumns& columns, std::span<const Time> times,
+    const ColumnSelection& selection) {
+  const std::optional<SensorIndex> selected_sensor = selection.sensor;
   constexpr std::size_t kHeaderSize = 4;
   ResidualReader headers;
   ResidualReader time_indexes;
@@ -172,9 +173,9 @@ absl::StatusOr<std::vector<PackedSample>> unpack_samples(
     for (std::uint64_t index = 0; index < count; ++index, time_index += step) {
       time_index += time_indexes.read_residual();
       integer += values.read_residual();
-      if (time_index >= time_count)
+      if (time_index >= times.size())
         return absl::DataLossError("sensor columns have an invalid time index");
-      if (is_selected) {
+      if (is_selected && selection.contains_time(times[time_index])) {
         samples.push_back({sensor, static_cast<std::uint32_t>(time_index),
                            integer, static_cast<unsigned>(form)});
       }
@@ -224,11 +225,11 @@ pb::SensorColumns pack_sensor_columns(std::span<const Reading> readings) {
 }
 
 absl::StatusOr<std::vector<Reading>> unpack_sensor_columns(
-    const pb::SensorColumns& columns, std::optional<SensorIndex> sensor) {
+    const pb::SensorColumns& columns, const ColumnSelection& selection) {
   TWINWARP_ASSIGN_OR_RETURN(const std::vector<Time> times,
                             unpack_times(columns));
   TWINWARP_ASSIGN_OR_RETURN(const std::vector<PackedSample> samples,
-                            unpack_samples(columns, times.size(), sensor));
+                            unpack_samples(columns, times, selection));
   // A counting sort by time, which keeps the order of the sensors.
   std::vector<std::uint32_t> offsets(times.size() + 1);
   for (const PackedSample& sample : samples) ++offsets[sample.time_index + 1];
@@ -247,8 +248,10 @@ absl::StatusOr<std::vector<Reading>> unpack_sensor_columns(
   if (!others.ParseFromString(bytes))
     return absl::DataLossError("sensor columns have invalid other readings");
   for (const Reading& reading : unpack_readings(others)) {
-    if (reading.sensor == sensor.value_or(reading.sensor))
+    if (reading.sensor == selection.sensor.value_or(reading.sensor) &&
+        selection.contains_time(reading.time)) {
       readings.push_back(reading);
+    }
   }
   std::ranges::inplace_merge(readings, readings.begin() + std::ssize(samples),
                              ReadingOrder());

@@ -15,9 +15,17 @@ namespace twinwarp {
 // Requires: `readings` are in ReadingOrder.
 pb::SensorColumns pack_sensor_columns(std::span<const Reading> readings);
 
-// Returns the readings in ReadingOrder; only those of `sensor`, if it is set.
-// Errors are kDataLoss.
+// The readings in (from, to]; only those of `sensor`, if it is set.
+struct ColumnSelection {
+  bool contains_time(Time time) const { return from < time && time <= to; }
+
+  std::optional<SensorIndex> sensor;
+  Time from = kMinTime;
+  Time to = kMaxTime;
+};
+
+// Returns the readings in ReadingOrder. Errors are kDataLoss.
 absl::StatusOr<std::vector<Reading>> unpack_sensor_columns(
-    const pb::SensorColumns& columns, std::optional<SensorIndex> sensor);
+    const pb::SensorColumns& columns, const ColumnSelection& selection);
 
 }  // namespace twinwarp

@@ -67,11 +67,11 @@ TEST(SensorColumnsTest, KeepsEveryBitOfAllReadingsAndOfOneSensor) {
   for (int iteration = 0; iteration < 1000; ++iteration) {
     std::vector<Reading> readings = draw_column_readings(random);
     const pb::SensorColumns columns = pack_sensor_columns(readings);
-    ASSERT_EQ(unpack_sensor_columns(columns, std::nullopt).value(), readings);
+    ASSERT_EQ(unpack_sensor_columns(columns, {}).value(), readings);
 
     const SensorIndex sensor = iteration % 8;
     std::erase_if(readings, [&](const auto& x) { return x.sensor != sensor; });
-    ASSERT_EQ(unpack_sensor_columns(columns, sensor).value(), readings);
+    ASSERT_EQ(unpack_sensor_columns(columns, {sensor}).value(), readings);
   }
 }
 
@@ -105,7 +105,7 @@ TEST(SensorColumnsTest, StreamsOfOtherReadingsGiveAnErrorOrBoundedOutput) {
     *streams[random() % 4] = replacements[random() % 4];
     streams[random() % 4]->mutable_bits()->resize(random() % 40);
 
-    const auto readings = unpack_sensor_columns(columns, std::nullopt);
+    const auto readings = unpack_sensor_columns(columns, {});
 
     error_count += absl::IsDataLoss(readings.status()) ? 1 : 0;
     EXPECT_LT(readings.value_or(std::vector<Reading>()).size(), 600);

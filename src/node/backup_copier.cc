@@ -8,6 +8,7 @@
 
 #include "base/record_codec.h"
 #include "node/cluster_operations.h"
+#include "storage/storage_key.h"
 
 namespace twinwarp {
 namespace {
@@ -108,6 +109,7 @@ absl::Status BackupCopier::repair_files(BackupArchive& archive) {
   const SegmentIndex start_index = archive.next_verified_index;
   std::uintmax_t verified_bytes = 0;
   absl::Status loss;
+  changed_index_.reset();
   for (const BackupInterval interval : archive.list_intervals()) {
     ranges_.clear();
     const auto [first_index, last_index] =
@@ -117,15 +119,24 @@ absl::Status BackupCopier::repair_files(BackupArchive& archive) {
           id.index >= start_index && verified_bytes < kMaxVerifiedBytes;
       if (reads_files) {
         archive.next_verified_index = id.index + 1;
-      } else {
-        ranges_.clear();
       }
+      // A new entry may have a shorter block than the one that it replaces.
+      const bool follows_change =
+          changed_index_ &&
+          id.index / kSegmentsPerFile == *changed_index_ / kSegmentsPerFile;
+      if (!reads_files && !follows_change) ranges_.clear();
       for (id.lp = 0; id.lp < cluster_.lp_count;
            id.lp += BackupArchive::kGroupSize) {
         std::error_code error;
         const std::uintmax_t size = file_size(archive.get_file_path(id), error);
-        if (!error && !reads_files) continue;
-        if (!error) verified_bytes += size;
+        if (!error && !reads_files && !follows_change) continue;
+        if (!error && reads_files) verified_bytes += size;
+        if (error && !follows_change) {
+          // If this run is interrupted, the next one reads those later files.
+          BackupArchive interrupted = archive;
+          interrupted.next_verified_index = id.index;
+          TWINWARP_RETURN_IF_ERROR(interrupted.write_manifest());
+        }
         absl::Status status = update_file(id, interval, kMaxTime);
         if (status.ok()) continue;
         if (!absl::IsOutOfRange(status)) return status;
@@ -173,6 +184,7 @@ absl::Status BackupCopier::update_file(SegmentId first, BackupInterval interval,
     }
   }
   if (!has_changed) return absl::OkStatus();
+  changed_index_ = first.index;
   TWINWARP_RETURN_IF_ERROR(fetch_entries(missing_lps, *file));
   TWINWARP_RETURN_IF_ERROR(finish_write());
   pending_write_ =

@@ -3,6 +3,7 @@
 #include <functional>
 #include <future>
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -79,6 +80,8 @@ class BackupCopier {
   const SegmentLayout layout_;
   std::vector<EntryFetcher> fetchers_;
   std::map<LpIndex, EntryRange> ranges_;
+  // Of the file that was changed last.
+  std::optional<SegmentIndex> changed_index_;
   // A file is written while the next one is fetched.
   std::future<absl::Status> pending_write_;
 };

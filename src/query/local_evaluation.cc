@@ -149,6 +149,8 @@ void LocalEvaluation::scan_sealed_segment() {
     SegmentId id = item_.id;
     std::optional<std::string> encoded = context_.segments.read_link_target(id);
     if (!encoded) return load_segment();
+    if (const std::optional<BlockRange> block = decode_block_range(*encoded))
+      id.index = block->last_index;
     item_.encoded_scan =
         std::make_unique<EncodedSegmentScan>(*std::move(encoded));
     const absl::StatusOr<VersionIndex> version =
@@ -156,8 +158,9 @@ void LocalEvaluation::scan_sealed_segment() {
     if (!version.ok()) return load_segment();
     if (const auto& map_span = function_.definition.map_span;
         map_span && item_.encoded_scan->is_span()) {
-      return finish_item(map_span(item_.encoded_scan->take_encoded(),
-                                  id.index - item_.id.index));
+      return finish_item(map_span(
+          std::string(remove_block_header(item_.encoded_scan->take_encoded())),
+          id.index - item_.id.index));
     }
     if (function_.definition.returns_encoded_segment &&
         !item_.encoded_scan->is_span() &&

@@ -65,6 +65,10 @@ void HistoryMaintainer::tick(bool is_history_complete) {
     copy_next_segments();
   }
   expire_segments();
+  // A repair would end runs early, and readings that wait need the disk more.
+  if (missing_count_ <= lost_count_ && !view_.flow &&
+      loader_.has_space_for_copies())
+    compactor_.compact_next_run();
   replicas_.log_idle_tail();
   update_warnings();
   if (!is_history_complete) return;

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/lifetime.h"
+#include "history/compactor.h"
 #include "history/scrubber.h"
 #include "replication/replica_store.h"
 #include "replication/segment_loader.h"
@@ -15,8 +16,8 @@
 namespace twinwarp {
 
 // Makes a node's stored history match the placement of one activated epoch, in
-// the background: seals complete segments, scrubs stored ones, copies missing
-// ones, and deletes those that are expired or belong elsewhere.
+// the background: seals complete segments, scrubs and compacts stored ones,
+// copies missing ones, and deletes those that are expired or belong elsewhere.
 class HistoryMaintainer {
  public:
   // view.configuration is the epoch's. Seals the tails of a former member.
@@ -88,6 +89,8 @@ class HistoryMaintainer {
   std::size_t lp_position_ = 0;
   SegmentIndex next_index_ = 0;
   std::size_t copy_count_ = 0;
+  Compactor compactor_{context_.storage, segments_, lps_,
+                       context_.block_source_bytes};
   Lifetime lifetime_;
 };
 

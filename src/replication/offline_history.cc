@@ -115,9 +115,14 @@ std::optional<SegmentCopy> OfflineHistory::read_sealed_segment(
   };
   std::optional<std::string> encoded = read_record(id.index);
   if (!encoded) return std::nullopt;
-  const SegmentIndex target = decode_segment_link(*encoded).value_or(id.index);
+  SegmentIndex target = decode_segment_link(*encoded).value_or(id.index);
   if (target != id.index) encoded = read_record(target);
   if (!encoded || !check_encoded_segment(*encoded).ok()) return std::nullopt;
+  if (const std::optional<BlockRange> block = decode_block_range(*encoded)) {
+    if (!block->contains_index(id.index)) return std::nullopt;
+    target = block->last_index;
+    encoded = std::string(remove_block_header(*encoded));
+  }
   const SegmentLayout layout = get_layout();
   // Another version follows a switch that the genesis lacks.
   const auto version = EncodedSegmentScan(*encoded).open_segment();

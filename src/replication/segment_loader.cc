@@ -7,6 +7,7 @@
 #include <tuple>
 #include <utility>
 
+#include "history/segment_codec.h"
 #include "placement/placement.h"
 #include "replication/disk_health.h"
 #include "storage/file_bytes.h"
@@ -163,30 +164,38 @@ pb::SegmentReply SegmentLoader::read_segments(
     return reply;
   }
   std::size_t size = 0;
-  segments_.read_encoded_segments(
-      {request.lp(), request.begin_index()}, request.end_index(),
-      [&](SegmentIndex index, std::optional<std::string> encoded) {
-        reply.set_next_index(index + 1);
-        if (!encoded) return true;
-        if (encoded->size() > request.max_bytes()) {
-          const SegmentId id{request.lp(), index};
-          const std::uint64_t checksum = hash_bytes(*encoded, index);
-          paged_segments_[id] = {*std::move(encoded), checksum};
-          schedule_expiry(id);
-          add_page(id, request, reply);
-          // The receiver may not continue for a while.
-          if (request.offset() == 0 &&
-              paged_segments_.size() > kMaxPagedLoadCount)
-            paged_segments_.erase(id);
-          return false;
-        }
-        size += encoded->size();
-        pb::SegmentReply::Copy& copy = *reply.add_copies();
-        copy.set_index(index);
-        copy.set_checksum(hash_bytes(*encoded, index));
-        copy.set_segment(*std::move(encoded));
-        return size < request.max_bytes();
-      });
+  // Reading continues after the last segment of each block.
+  bool has_skipped = true;
+  const auto add_copy = [&](SegmentIndex index,
+                            std::optional<std::string> encoded) {
+    reply.set_next_index(index + 1);
+    if (!encoded) return true;
+    if (encoded->size() > request.max_bytes()) {
+      const SegmentId id{request.lp(), index};
+      const std::uint64_t checksum = hash_bytes(*encoded, index);
+      paged_segments_[id] = {*std::move(encoded), checksum};
+      schedule_expiry(id);
+      add_page(id, request, reply);
+      // The receiver may not continue for a while.
+      if (request.offset() == 0 && paged_segments_.size() > kMaxPagedLoadCount)
+        paged_segments_.erase(id);
+      return false;
+    }
+    size += encoded->size();
+    const std::optional<BlockRange> block = decode_block_range(*encoded);
+    pb::SegmentReply::Copy& copy = *reply.add_copies();
+    copy.set_index(index);
+    copy.set_checksum(hash_bytes(*encoded, index));
+    copy.set_segment(*std::move(encoded));
+    if (!block) return size < request.max_bytes();
+    reply.set_next_index(std::min(block->last_index + 1, request.end_index()));
+    has_skipped = size < request.max_bytes();
+    return false;
+  };
+  while (std::exchange(has_skipped, false)) {
+    segments_.read_encoded_segments({request.lp(), reply.next_index()},
+                                    request.end_index(), add_copy);
+  }
   return reply;
 }
 

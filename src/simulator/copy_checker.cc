@@ -1,6 +1,7 @@
 #include "simulator/copy_checker.h"
 
 #include <algorithm>
+#include <array>
 #include <optional>
 
 #include "history/segment_codec.h"
@@ -55,6 +56,27 @@ bool are_segments_equal(std::string_view left_bytes,
          std::ranges::equal(left->readings, right->readings) &&
          list_entries(left->changes) == list_entries(right->changes) &&
          list_entries(left->events) == list_entries(right->events);
+}
+
+// Whether the block has the checkpoint, the readings and the end state of the
+// segment.
+bool is_segment_in_block(std::string_view segment_bytes,
+                         std::string_view block_bytes) {
+  const Segment segment = decode_segment(segment_bytes).value();
+  Segment block = decode_segment(block_bytes).value();
+  unpack_remainder(block);
+  const Time begin_time = segment.checkpoint.snapshot.time;
+  Time end_time = begin_time;
+  for (const Reading& reading : segment.readings) end_time = reading.time;
+  for (const StateChange& change : list_entries(segment.changes))
+    end_time = std::max(end_time, change.time);
+  return std::ranges::all_of(std::array{begin_time, end_time}, [&](Time time) {
+    const LpState actual = restore_lp(block, time);
+    const LpState expected = restore_lp(segment, time);
+    return compute_digest(actual.snapshot) ==
+               compute_digest(expected.snapshot) &&
+           actual.last_readings == expected.last_readings;
+  });
 }
 
 // Follows the log's entries for one LP.
@@ -134,6 +156,17 @@ void CopyChecker::check_segments(const WriteBatch& batch) {
   for (const auto& [type, key, argument] : batch.operations) {
     if (type != WriteBatch::Operation::Type::kPut || key[0] != kSegmentPrefix ||
         batch.spilled_prefixes.contains(key)) {
+      continue;
+    }
+    if (const std::optional<BlockRange> block = decode_block_range(*argument)) {
+      ++compacted_count_;
+      const auto segment = segments_.find(key);
+      if (!block->contains_index(decode_key(key, 1)) ||
+          (segment != segments_.end() &&
+           !is_segment_in_block(*segment->second, *argument))) {
+        report_violation(Violation("P1: a block lacks segment {} of LP {}",
+                                   decode_key(key, 1), decode_key(key)));
+      }
       continue;
     }
     const std::string& first = *segments_.emplace(key, argument).first->second;

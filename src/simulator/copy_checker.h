@@ -29,6 +29,8 @@ class CopyChecker {
   // For a loss beyond the fault model: a node that has just verified the other
   // copies may delete the last one, until `time`.
   void allow_last_deletions(Time time) { last_deletion_deadline_ = time; }
+  // The checked copies of segments that were written as part of a block.
+  std::uint64_t get_compacted_count() const { return compacted_count_; }
 
  private:
   using StoredValue = DiskContents::mapped_type;
@@ -54,6 +56,7 @@ class CopyChecker {
   SimulatedCluster& cluster_;
   const InvariantChecker& checker_;
   Time last_deletion_deadline_ = kMinTime;
+  std::uint64_t compacted_count_ = 0;
   pb::Genesis genesis_;
   std::map<const Disk*, std::string> last_log_keys_;
   // A disk may have lost the history through this time.

@@ -136,6 +136,8 @@ class Machine::Incarnation : public Clock, public NetworkHandler {
         .zone = has_zone ? zones[machine_.index_ % zones.size()] : "",
         .is_tiebreaker = has_zone && find_tiebreaker(zones) == machine_.index_,
         .memory_budget_bytes = machine_.context_.parameters.memory_budget_bytes,
+        // Blocks have few segments, and differ between replicas and restarts.
+        .block_source_bytes = std::size_t{1024} << (machine_.index_ + id_) % 5,
         .model_loader = {std::bind_front(&Incarnation::load_model, this),
                          std::bind_front(&Incarnation::run_in_background, this),
                          machine_.context_.installed_version},

@@ -98,6 +98,7 @@ class SeedRunner {
     total_.message_count += report.message_count;
     total_.reading_count += report.reading_count;
     total_.bulk_step_count += report.bulk_step_count;
+    total_.compacted_segment_count += report.compacted_segment_count;
     total_.rolled_back_count += report.rolled_back_count;
     total_.remote_anti_message_count += report.remote_anti_message_count;
     total_.scenario_count += report.scenario_count;
@@ -113,7 +114,7 @@ class SeedRunner {
     fmt::print(
         "first_seed={} passed={} failed={} cpu_seconds={:.1f} "
         "simulated_seconds={} faults={} declarations={} messages={} "
-        "readings={} bulk_steps={} "
+        "readings={} bulk_steps={} compacted_segments={} "
         "rolled_back_events={} remote_anti_messages={} scenarios={} "
         "restarted_runs={} differential_runs={} version_switches={} "
         "revisions={} resends={} "
@@ -123,10 +124,11 @@ class SeedRunner {
         static_cast<double>(cpu_time_) / kSecond,
         total_.simulated_duration / kSecond, total_.fault_count,
         total_.declaration_count, total_.message_count, total_.reading_count,
-        total_.bulk_step_count, total_.rolled_back_count,
-        total_.remote_anti_message_count, total_.scenario_count,
-        total_.restarted_run_count, total_.differential_run_count,
-        total_.version_switch_count, total_.revision_count, total_.resend_count,
+        total_.bulk_step_count, total_.compacted_segment_count,
+        total_.rolled_back_count, total_.remote_anti_message_count,
+        total_.scenario_count, total_.restarted_run_count,
+        total_.differential_run_count, total_.version_switch_count,
+        total_.revision_count, total_.resend_count,
         total_.settings_change_count, total_.fingerprint);
   }
 

@@ -6,6 +6,7 @@
 
 #include "absl/strings/escaping.h"
 #include "base/check.h"
+#include "history/segment_codec.h"
 #include "storage/storage_key.h"
 
 namespace twinwarp::simulator {
@@ -105,7 +106,9 @@ void SimulatedStorage::write(WriteBatch batch,
                              std::function<void()> on_durable) {
   if (cached_contents_) apply_batch(batch, *cached_contents_);
   for (const WriteBatch::Operation& operation : batch.operations) {
-    if (disk_.records_writes && is_segment_key(operation.key)) {
+    // A block has only the readings of segments that were written before.
+    if (disk_.records_writes && is_segment_key(operation.key) &&
+        !decode_block_range(*operation.argument)) {
       disk_.written_values.push_back(*operation.argument);
     }
   }

@@ -578,6 +578,7 @@ class Simulation {
       const NodeStatistics statistics =
           cluster_.get_machine(node).get_total_statistics();
       report_.bulk_step_count += statistics.bulk_step_count;
+      report_.compacted_segment_count = copy_checker_.get_compacted_count();
       report_.rolled_back_count += statistics.rolled_back_count;
       report_.remote_anti_message_count += statistics.remote_anti_message_count;
     }

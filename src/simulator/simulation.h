@@ -27,6 +27,7 @@ struct SimulationReport {
   std::uint64_t remote_anti_message_count = 0;
   // Summed over the nodes.
   std::uint64_t bulk_step_count = 0;
+  std::uint64_t compacted_segment_count = 0;
   std::uint64_t scenario_count = 0;
   std::uint64_t restarted_run_count = 0;
   std::uint64_t differential_run_count = 0;

@@ -24,6 +24,8 @@ struct Device {
   std::set<fs::path> synced_entries;
   // Runs before a record of the log is written.
   std::function<void()> on_log_sync;
+  // Runs before the sync of a file, with the contents that its last sync left.
+  std::function<void(const fs::path&, const std::string&)> on_file_sync;
   std::atomic<bool> is_segment_sync_blocked = false;
   // As when a large folio of the page cache includes a bad sector.
   std::atomic<bool> fails_cached_reads = false;
@@ -51,6 +53,8 @@ void record_sync(int descriptor) {
       device->synced_entries.insert(entry);
     }
   } else {
+    if (device->on_file_sync)
+      device->on_file_sync(path, device->synced_contents[path]);
     device->synced_contents[path] = read_file(path).value_or("");
   }
 }
@@ -291,6 +295,50 @@ TEST_F(DeviceFaultTest, ASalvageKeepsAValueFileThatBecomesReadable) {
 
   ASSERT_TRUE(database.ok());
   EXPECT_EQ((*database)->read("a").value(), "value");
+}
+
+TEST_F(DeviceFaultTest, APowerLossDuringAReplacementLeavesEitherValue) {
+  constexpr std::uint64_t kCount = 4;
+  const auto shared = std::make_shared<const std::string>(10'000, 's');
+  ASSERT_TRUE(reopen_storage().ok());
+  WriteBatch replacement;
+  for (std::uint64_t index = 0; index < kCount; ++index) {
+    ASSERT_TRUE(put_value(encode_key(kSegmentPrefix, {0, index}), segment));
+    replacement.put(encode_key(kSegmentPrefix, {0, index}), shared);
+  }
+  const fs::path file = fs::canonical(directory / "segments/0/0");
+  std::vector<std::pair<std::string, std::string>> steps;
+  {
+    const std::lock_guard lock(device.mutex);
+    device.on_file_sync = [&](const fs::path& path, const std::string& synced) {
+      if (path == file) steps.emplace_back(synced, read_file(path).value());
+    };
+  }
+  ASSERT_TRUE(write_and_wait(std::move(replacement)));
+  storage.reset();
+  device.on_file_sync = nullptr;
+
+  ASSERT_EQ(steps.size(), 3);
+  EXPECT_EQ(steps.back().second.find(std::string(2 * kBlockSize, 'x')),
+            std::string::npos);
+  // Of the unsynced table and records, either or both may be lost or torn.
+  for (const auto& [synced, written] : steps) {
+    for (const std::string& table :
+         {synced.substr(0, kBlockSize), written.substr(0, kBlockSize),
+          std::string(kBlockSize, '\0')}) {
+      for (const std::string& records :
+           {synced, written,
+            written.substr(0, (synced.size() + written.size()) / 2)}) {
+        std::ofstream(file) << table << records.substr(kBlockSize);
+        const auto recovered =
+            SegmentFile::open(file, 0, 0, BlockReader::Source::kPageCache);
+        for (std::uint64_t index = 0; index < kCount; ++index) {
+          const auto value = recovered->read_segment(index);
+          ASSERT_TRUE(value == segment || value == *shared);
+        }
+      }
+    }
+  }
 }
 
 TEST_F(DeviceFaultTest, AFileThatCannotBeOpenedIsNotEmpty) {

@@ -7,6 +7,7 @@
 #include <chrono>
 
 #include "base/check.h"
+#include "base/cooperative_yield.h"
 #include "base/system_clock.h"
 #include "storage/conversion/conversion.h"
 #include "storage/key_mirror.h"
@@ -19,6 +20,7 @@ using namespace std::chrono_literals;
 
 // Leaves the background thread a tenth of a busy core.
 constexpr int kBackgroundNiceness = 10;
+constexpr int kIdleNiceness = 19;
 // At 16 MiB a round, 2 GiB of scenario results take 21 minutes.
 constexpr auto kDatabaseVerifyInterval = 10s;
 constexpr auto kMirrorVerifyInterval = 10min;
@@ -51,7 +53,7 @@ absl::StatusOr<std::unique_ptr<DiskStorage>> DiskStorage::open(
   TWINWARP_RETURN_IF_ERROR(storage->open_database());
   for (const auto run :
        {&DiskStorage::run_log_writer, &DiskStorage::run_segment_writer,
-        &DiskStorage::run_background}) {
+        &DiskStorage::run_background, &DiskStorage::run_idle_tasks}) {
     storage->threads_.emplace_back(run, storage.get());
   }
   return storage;
@@ -70,6 +72,7 @@ DiskStorage::~DiskStorage() {
   segment_queue_.has_batches.notify_one();
   log_queue_.has_batches.notify_one();
   has_verify_requests_.notify_one();
+  has_idle_tasks_.notify_one();
   for (std::thread& thread : threads_) thread.join();
 }
 
@@ -302,6 +305,40 @@ void DiskStorage::run_background() {
       report_damage(synchronize_mirror());
       mirror_time = SteadyClock::now() + kMirrorVerifyInterval;
     }
+  }
+}
+
+void DiskStorage::run_in_background(std::function<void()> work,
+                                    std::function<void()> done) {
+  idle_callbacks_.push_back(std::move(done));
+  {
+    const std::lock_guard lock(mutex_);
+    idle_tasks_.push_back(std::move(work));
+  }
+  has_idle_tasks_.notify_one();
+}
+
+void DiskStorage::run_idle_tasks() {
+  pthread_setname_np(pthread_self(), "storage-idle");
+  std::ignore = nice(kIdleNiceness);
+  yield_core();
+  while (true) {
+    std::function<void()> work;
+    {
+      std::unique_lock lock(mutex_);
+      has_idle_tasks_.wait(
+          lock, [&] { return is_stopping_ || !idle_tasks_.empty(); });
+      if (is_stopping_) return;
+      work = std::move(idle_tasks_.front());
+      idle_tasks_.pop_front();
+    }
+    work();
+    post_(lifetime_.guard_callback([this] {
+      if (!failure_.ok()) return;
+      const auto done = std::move(idle_callbacks_.front());
+      idle_callbacks_.pop_front();
+      done();
+    }));
   }
 }
 

@@ -25,8 +25,8 @@ class RocksDbReader;
 // Storage in a SegmentDirectory and, for all other keys, a Database. Each has a
 // writer thread that makes all queued batches durable together (group commit),
 // and a batch that waits for segments passes through both. A background thread
-// verifies and frees files. Destruction drops the batches that are still
-// queued.
+// verifies and frees files, and another runs tasks on idle cores. Destruction
+// drops the batches that are still queued.
 class DiskStorage : public Storage {
  public:
   // Schedules a function on the protocol thread. Called from any thread.
@@ -62,6 +62,8 @@ class DiskStorage : public Storage {
   }
   void verify_segments(VerifyRequest request,
                        std::function<void(VerifyResult)> done) override;
+  void run_in_background(std::function<void()> work,
+                         std::function<void()> done) override;
 
   // The first failed read or write, with the codes of Database. It changes only
   // within a read or a posted function; nothing is written after it.
@@ -95,6 +97,7 @@ class DiskStorage : public Storage {
                      const absl::Status& status);
 
   void run_background();
+  void run_idle_tasks();
   // Ignores a `status` other than kDataLoss, which the next round may not have.
   void report_damage(const absl::Status& status);
 
@@ -114,6 +117,7 @@ class DiskStorage : public Storage {
   std::uint64_t last_batch_id_ = 0;
   std::map<std::uint64_t, std::function<void()>> callbacks_;
   std::deque<std::function<void(VerifyResult)>> verify_callbacks_;
+  std::deque<std::function<void()>> idle_callbacks_;
   absl::Status failure_;
   SpillFiles spill_files_{directory_,
                           std::bind_front(&DiskStorage::throw_if_failed, this)};
@@ -134,6 +138,8 @@ class DiskStorage : public Storage {
   std::size_t barrier_count_ = 0;
   std::condition_variable has_verify_requests_;
   std::deque<VerifyRequest> verify_requests_;
+  std::condition_variable has_idle_tasks_;
+  std::deque<std::function<void()>> idle_tasks_;
   bool is_stopping_ = false;
 
   std::vector<std::thread> threads_;

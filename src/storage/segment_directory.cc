@@ -196,15 +196,26 @@ absl::StatusOr<VerifyResult> SegmentDirectory::verify_segments(
     }
   }
   VerifyResult result{.read_bytes = kBlockSize};
+  std::optional<std::uint64_t> verified_index;
   for (const std::uint64_t index : request.indexes) {
     bool is_readable = file.has_segment(index);
-    if (request.reads_contents) {
+    if (request.reads_contents &&
+        !(verified_index && file.shares_record(index, file, *verified_index))) {
       const std::optional<SegmentDigest> digest = file.verify_segment(index);
       is_readable = digest.has_value();
       result.read_bytes += digest ? digest->size : 0;
+      if (is_readable) verified_index = index;
     }
     if (!is_readable) result.unreadable_indexes.push_back(index);
   }
+  if (result.unreadable_indexes.empty()) return result;
+  // A concurrent write may have replaced and freed their records.
+  const std::lock_guard lock(mutex_);
+  TWINWARP_ASSIGN_OR_RETURN(const SegmentFile current, open_on_device());
+  std::erase_if(result.unreadable_indexes, [&](std::uint64_t index) {
+    return !current.shares_record(index, file, index) &&
+           current.verify_segment(index);
+  });
   return result;
 }
 

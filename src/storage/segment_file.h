@@ -15,22 +15,26 @@
 
 namespace twinwarp {
 
-// Encoded segments of one file, by index.
+// Encoded segments of one file, by index. Consecutive ones with the same
+// address share a record.
 using SegmentViews = std::map<std::uint64_t, std::string_view>;
 
 struct SegmentDigest {
   bool operator==(const SegmentDigest&) const = default;
 
+  // The record's first index, plus 2^56 for each further one.
+  std::uint64_t index_range = 0;
   std::uint64_t size = 0;
   std::uint64_t checksum = 0;
 };
 
 // Up to kSegmentsPerFile consecutive segments of one LP: a table of their
 // positions, and self-describing records from which a damaged table is rebuilt.
-// Records are never overwritten. docs/formats.md has the layout.
+// Records are never overwritten, only freed once no durable table lists them.
+// docs/formats.md has the layout.
 //
 // An object is a short-lived view. One at a time may change a file, while any
-// others read it. Nothing here syncs.
+// others read it. It syncs only where it replaces or frees a shared record.
 class SegmentFile {
  public:
   // Opens the file that has, or would have, segment `index`.
@@ -44,6 +48,11 @@ class SegmentFile {
   bool has_segment(std::uint64_t index) const {
     return get_slot(index).size != 0;
   }
+  // Whether both list the same record.
+  bool shares_record(std::uint64_t index, const SegmentFile& other,
+                     std::uint64_t other_index) const {
+    return get_slot(index).offset == other.get_slot(other_index).offset;
+  }
   // Returns nothing if the segment is absent or damaged.
   std::optional<std::string> read_segment(std::uint64_t index) const;
   // The same, but it reads in pieces and keeps none.
@@ -53,10 +62,10 @@ class SegmentFile {
                                          const SpilledPrefix& prefix,
                                          std::string_view rest) const;
 
-  // `prefix` belongs to the last segment.
+  // `prefix` belongs to the last segment. Frees the records that it replaces.
   absl::Status append_segments(const SegmentViews& segments,
                                const SpilledPrefix& prefix);
-  // Unlists [begin, end) and frees the blocks before the first listed record.
+  // Unlists [begin, end) and frees their records.
   absl::Status erase_segments(std::uint64_t begin, std::uint64_t end);
   // Writes an invalid table if the rebuild has met a read error, so that it is
   // rebuilt again and lists the records that become readable.
@@ -82,8 +91,8 @@ class SegmentFile {
   Slot& get_slot(std::uint64_t index) {
     return table_.slots[index % kSegmentsPerFile];
   }
-  std::uint64_t get_seed(std::uint64_t index) const;
-  absl::StatusOr<SegmentDigest> compute_digest(std::uint64_t index,
+  std::uint64_t get_seed(std::uint64_t index_range) const;
+  absl::StatusOr<SegmentDigest> compute_digest(std::uint64_t index_range,
                                                const SpilledPrefix& prefix,
                                                std::string_view rest) const;
   std::uint64_t compute_table_checksum() const;
@@ -91,6 +100,10 @@ class SegmentFile {
                                              Slot slot) const;
   std::string read_slot(Slot slot) const;
   absl::Status read_table();
+  // Returns the size of each listed record, by offset.
+  std::map<std::uint64_t, std::uint64_t> list_records() const;
+  // Requires: the table is durable.
+  absl::Status free_unlisted_blocks() const;
   void rebuild_table();
 
   std::filesystem::path path_;

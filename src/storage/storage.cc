@@ -48,4 +48,10 @@ void Storage::verify_segments(VerifyRequest request,
   write({}, [done = std::move(done), result] { done(result); });
 }
 
+void Storage::run_in_background(std::function<void()> work,
+                                std::function<void()> done) {
+  work();
+  write({}, std::move(done));
+}
+
 }  // namespace twinwarp

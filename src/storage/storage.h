@@ -102,10 +102,11 @@ struct VerifyResult {
 // the disk, however, any single key may be absent or have an earlier value,
 // even an erased one, so an owner must check that its keys belong together.
 //
-// Sealed segments (kSegmentPrefix) are immutable and differ from other keys: a
-// damaged one reads as absent, `scan` omits them, only erase_range with two
-// segment keys erases them, and after a crash they may be durable without the
-// rest of their batch and the batches before it.
+// Sealed segments (kSegmentPrefix) differ from other keys: a damaged one reads
+// as absent, `scan` omits them, only erase_range with two segment keys erases
+// them, and after a crash they may be durable without the rest of their batch
+// and the batches before it. One that is replaced has, after a crash, either
+// value. Consecutive ones that are put with one argument share its space.
 //
 // Failures are not returned. After a failed write no further callback runs, a
 // failed read throws StorageError, and in both cases the owner of the Storage
@@ -153,6 +154,11 @@ class Storage {
   // Calls `done` later. The default suits a store that has no cache.
   virtual void verify_segments(VerifyRequest request,
                                std::function<void(VerifyResult)> done);
+
+  // Runs `work`, which shares no data with the protocol thread, where it delays
+  // no other work, and calls `done` later. The default runs it at once.
+  virtual void run_in_background(std::function<void()> work,
+                                 std::function<void()> done);
 
   // `rewrite` is called at most once, when damage is found outside the sealed
   // segments while writes still succeed. It writes again what its owner has in

@@ -26,6 +26,8 @@ struct TwinNodeOptions {
   bool is_tiebreaker = false;
   // For the whole process; the live twin uses at most half.
   std::size_t memory_budget_bytes = std::size_t{512} << 20;
+  // The size of the sealed segments that are compacted into one block.
+  std::size_t block_source_bytes = 512 << 10;
   // Runs a minute ahead of wall-clock with aggressive cancellation, and leaves
   // LPs on slow nodes. It gains nothing and is off; turn it on only to measure
   // the rollback storm that the defaults prevent. See journal/live-timeline.md.

@@ -13,7 +13,7 @@ MUTATIONS = [
     Mutation(
         "skip_fsync_of_sealed_segments",
         "history/segment_store.cc",
-        "batch.put(get_segment_key(id), unsynced_[id].rest);",
+        "batch.put(get_segment_key(id), bytes);",
         "if (!MUTANT || on_durable) ORIGINAL",
     ),
     Mutation(
