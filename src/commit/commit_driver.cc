@@ -35,6 +35,9 @@ constexpr Duration kMaxChangeBacklog = 2 * kShortPacingDuration;
 static_assert(kTrailingChangeInterval < kRequestTimeout);
 // Grants that trail by less than this are still faster than a wave.
 constexpr Duration kWaveDuration = 15 * kMillisecond;
+// Each wave costs every relay two packets for each child, and the coordinator
+// two reports for each node. See journal/two-trees.md.
+constexpr Duration kWaveIntervalPerNode = 200 * kMicrosecond;
 // While grants advance the commit point, waves are this many rounds apart.
 constexpr int kGrantedRoundsPerWave = 5;
 // Many, so that a rollback storm does not widen the CatchUpWindow by its
@@ -161,6 +164,11 @@ Duration CommitDriver::get_wave_interval(Time target) const {
   }
   if (context_.get_running_time() < confirmation_end_time_) {
     interval = std::min(interval, 2 * settings.round_interval());
+  }
+  if (!ends_stall) {
+    interval = std::max(
+        interval, std::min(kWaveIntervalPerNode * context_.get_member_count(),
+                           kIdleWaveInterval / 2));
   }
   // Spreads kMaxWaveCount waves over the time that a slow one takes.
   const Duration backoff =
