@@ -63,3 +63,19 @@ The planners' wait in the first row is not explained. On the first set, earlier 
 
 **Question.** Was the large plant's lag caused by the feed, or by the cluster? Seven feed processes had to do the work for which an earlier run used 7.5 cores.
 One host cannot run that plant at its rate. So 160 nodes get 21 feed processes on three clients, and the old and the new feed take turns against one cluster.
+
+The median node lost 4% of its time to its host, and eight lost 33 to 43%. One client lost up to 42%. No faults were injected. Each row is one run of 20 or 30 s.
+
+| Build | Lag p50/p95/p99, ms | Feed's retries a second |
+|---|---|---|
+| 80c0ee83 | 414/1,034/1,217; 1,011/3,097/3,287; 822/4,435/5,627 | 800 to 3,000 |
+| The same, with `--delay 0s`, so that no reading is late | 239/1,013/2,133 | 28 |
+| With both changes below | 291/1,163/1,612 | 90 |
+
+So the feed was not saturated, and the causes were two costs that grow with the number of *requests with a late reading*, about 700 a second here and 20 under the reference load.
+
+- Each was [a write to all five voters](late-archive.md#small-writes), and a read of the coordinator's epoch. The coordinator had 7% of idle time, was found silent, and resigned.
+- Each waits for a commit, so it was hedged. In a stall of commit all requests were, and [to random nodes](writer-failover.md#a-stall-of-the-whole-cluster).
+
+The two changes were not measured apart: the run that should have done so had the unchanged build, by a mistake in its script.
+What remains of the tail is one epoch in about 12 s, mostly for a machine that its host has stalled. Each takes the lag to between 500 and 1,500 ms.

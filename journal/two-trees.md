@@ -23,3 +23,18 @@ At 1,000 nodes the coordinator parses about 100,000 entries a second, by calcula
 
 **Rule 13 is not needed in stage 1.** In-flight counts are wrong only when one group restarts alone. Catch-up keeps them anyway, so removing them from the live
 timeline would delete no code. They remain the way to commit while a primary has suspended its grants.
+
+## Pacing at 160 nodes
+
+Under the large plant's load, a relay received and sent 4,500 packets a second, the coordinator 3,600 and a leaf 1,450. Grants often trailed, so there were 77 waves a second.
+One run on 160 machines changed the variant every 10 s. Cells have the three periods of each.
+
+| Least interval of waves; mean interval of a node's updates | Lag p50, ms | p90, ms | Packets of a relay | Of the coordinator |
+|---|---|---|---|---|
+| 10 ms; 8 ms, as before | 313, 250, 238 | 515, 363, 389 | 4,300 | 3,600 |
+| **30 ms; 8 ms** | 263, 274, 243 | 375, 488, 300 | 2,900 | 2,700 |
+| 30 ms; 20 ms | 296, 292, 316 | 1,155, 458, 461 | 2,600 | 2,700 |
+| 60 ms; 30 ms | 337, 357, 412 | 424, 470, 822 | 2,000 | 2,100 |
+| 100 ms; 20 ms | 307, 366, 340 | 351, 584, 502 | 1,900 | 1,900 |
+
+Fewer waves save a third of the packets at no visible cost, while fewer updates add lag at each level. Waves are now at least 0.2 ms apart for each node, up to 50 ms.

@@ -91,3 +91,19 @@ With the limit on the watermark removed from the writer, the end-to-end test of 
 12,000-reading MQTT backlog still passed. `reading_writer_test.cc` now checks at each
 request that no undelivered reading is at or before its watermark, and fails with that
 change.
+
+## A stall of the whole cluster
+
+A writer avoided each node whose attempt was overdue. While commit stood, that soon included the primary and its standby, so all further attempts went to random nodes.
+Each cost a handshake with the writer, another with the primary, and a registration of the hold with the coordinator. With 1,000 gateways that load caused the next epoch:
+nodes took 0.5 to 0.75 duplicates for each new reading, and a stall of 300 ms became one of up to 5 s.
+
+| Rule | Reason |
+|---|---|
+| A node is avoided only once a later attempt has overtaken it. | A delay that all nodes share says nothing about one of them. |
+| Each attempt goes to the standby of the last one's node, and the delay doubles from the third on. | Those nodes are neighbors, and have their connections. |
+| A watermark that is sent ahead has no copy of a late reading. | Its verdict would wait for the same commit, and be archived again. |
+
+Not built: an interim response by which a node says that it is alive, which would avoid every hedge in such a stall. A node that is cut off would send it too.
+Also rejected: a request of their own for late readings, because a resend depends on the order in which a sensor's readings arrive.
+[The figures](tail-tolerance-machines.md#160-machines-again) are for the C++ writer. The Python writer has at most three attempts, and was left as it is.
