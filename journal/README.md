@@ -143,6 +143,7 @@ describes the code of its time. The [docs](../docs) describe the present.
 - [Due dates](due-dates.md)
 - [Losses by cause](losses.md)
 - [Sensitivity and goal seeking](studies.md)
+- [Repair crews](repair-crews.md)
 - [The speed of the plant's event handler](plant-handler-speed.md)
 - [Loading the large plant](plant-loading.md)
 - [The generated reference plant](reference-plant.md)

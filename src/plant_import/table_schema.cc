@@ -18,6 +18,7 @@ std::vector<ColumnSchema> list_object_columns() {
           {"max_dwell_time", kDuration},
           {"mtbf", kDuration},
           {"mttr", kDuration},
+          {"repair_crew"},
           {"capacity", kNumber},
           {"initial_parts", kNumber},
           {"batch_size", kNumber},

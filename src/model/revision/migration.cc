@@ -18,6 +18,7 @@
 #include "plant/flow/transfer_time.h"
 #include "plant/flow/transit_time.h"
 #include "plant/resources/availability.h"
+#include "plant/resources/crews.h"
 #include "plant/resources/failure_times.h"
 #include "plant/resources/loans.h"
 #include "plant/state/held_parts.h"
@@ -86,6 +87,7 @@ class ObjectRevision {
     if (former_plant_.pools != plant_.pools) revise_carriers();
     revise_exit_marks();
     revise_loans();
+    revise_repairs(step_, former_entry_.repair_crew);
     for (const Slot& component :
          migrate_links(former_plant_, former_, step_, events_)) {
       withdraw_arrival(component);

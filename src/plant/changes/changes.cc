@@ -137,7 +137,9 @@ absl::StatusOr<std::vector<Value>> convert_values(const PlantDefinition& plant,
 }
 
 bool is_settable(const ObjectDefinition& object, Parameter parameter) {
-  return parameter < Parameter::kOrder && has_parameter(object, parameter);
+  return (parameter < Parameter::kOrder ||
+          parameter >= Parameter::kRepairPriority) &&
+         has_parameter(object, parameter);
 }
 
 std::string describe_parameters(const PlantDefinition& plant,

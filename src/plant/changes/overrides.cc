@@ -14,6 +14,7 @@
 #include "plant/orders/due_orders.h"
 #include "plant/orders/orders.h"
 #include "plant/resources/availability.h"
+#include "plant/resources/crews.h"
 #include "plant/resources/failure_times.h"
 #include "plant/tracking/tracking_hooks.h"
 
@@ -59,6 +60,14 @@ void apply_change(Step& step, const StopChange& stop) {
                    : std::max(stop_until, step.get_time() + stop.duration);
   observe_planned_stop(step);
   update_conditions(step);
+}
+
+void apply_change(Step& step, const RepairPriorityChange& change) {
+  set_repair_priority(step, change.priority);
+}
+
+void apply_change(Step& step, const RepairTimeChange& change) {
+  set_remaining_repair_time(step, change.remaining_time);
 }
 
 void apply_change(Step& step, const WeightChange& change) {

@@ -42,6 +42,7 @@ enum class ObjectType : std::uint8_t {
   kAgv,
   kAgvFleet,
   kCarrierPool,
+  kCrew,
   // These two are not in a plant file. See model/version2/spares.h.
   kSpare,
   // Keeps the index and the totals of an object of an earlier revision.
@@ -84,9 +85,9 @@ std::string_view get_kind_name(SensorKind kind);
 constexpr bool is_station(ObjectType type) {
   return type >= ObjectType::kStation && type <= ObjectType::kInspection;
 }
-// Whether objects of `type` lend vehicles or carriers.
+// Whether objects of `type` lend vehicles, carriers or crew members.
 constexpr bool is_pool(ObjectType type) {
-  return type == ObjectType::kAgvFleet || type == ObjectType::kCarrierPool;
+  return type >= ObjectType::kAgvFleet && type <= ObjectType::kCrew;
 }
 
 // Whether objects of `type` use the plant's default calendar.
@@ -335,6 +336,8 @@ struct alignas(kCacheLineSize) ObjectDefinition {
   // Map coordinates in meters, from the file or from an automatic layout.
   double x = 0;
   double y = 0;
+  // See plant/resources/crews.h.
+  ObjectIndex repair_crew = kNoObject;
   std::uint32_t initial_part_count = 0;
   // The index in PlantDefinition::pools of the carriers of the initial parts.
   std::uint16_t initial_carrier_pool = kNoIndex;

@@ -10,10 +10,10 @@
 namespace twinwarp::plant {
 
 // The spellings in a plant file, in the order of the enumerators.
-inline constexpr std::array<std::string_view, 13> kTypeNames = {
-    "source",     "sink",      "station",     "robot",    "assembly",
-    "inspection", "buffer",    "conveyor",    "transfer", "oven",
-    "agv",        "agv_fleet", "carrier_pool"};
+inline constexpr std::array<std::string_view, 14> kTypeNames = {
+    "source",     "sink",      "station",      "robot",    "assembly",
+    "inspection", "buffer",    "conveyor",     "transfer", "oven",
+    "agv",        "agv_fleet", "carrier_pool", "crew"};
 inline constexpr std::array<std::string_view, 10> kSensorKindNames = {
     "analog",   "fault", "running", "cycle_complete", "counter",
     "presence", "count", "body_id", "verdict",        "agv_position"};

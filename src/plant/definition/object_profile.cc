@@ -16,6 +16,7 @@ Profile select_profile(const ObjectDefinition& object, bool is_live) {
   if (is_live && (object.has_completion_sensor || object.has_body_id_sensor)) {
     return Profile::kGeneral;
   }
+  if (object.type == ObjectType::kCrew) return Profile::kGeneral;
   if (has_special_rules(object, is_live)) return Profile::kUndisturbed;
   const bool is_linear = object.inputs.size() == 1 &&
                          object.outputs.size() == 1 &&

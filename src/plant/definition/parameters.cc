@@ -286,6 +286,9 @@ bool has_parameter(const ObjectDefinition& object, Parameter parameter) {
                            has_parameter(object, Parameter::kCapacity));
     case Parameter::kCount:
       return is_pool(type);
+    case Parameter::kRepairPriority:
+    case Parameter::kRemainingRepairTime:
+      return object.repair_crew != kNoObject;
     case Parameter::kBatchSize:
       return type == ObjectType::kBuffer;
     case Parameter::kReworkRate:
@@ -313,12 +316,24 @@ absl::StatusOr<ParameterChange> interpret_change(const PlantDefinition& plant,
   }
   const std::string_view text = get_value_text(value);
   switch (parameter) {
-    case Parameter::kStopFor: {
+    case Parameter::kStopFor:
+    case Parameter::kRemainingRepairTime: {
       const absl::StatusOr<Duration> duration = parse_duration(text);
-      if (duration.ok() && *duration <= kMaxDuration)
-        return StopChange{*duration};
+      if (duration.ok() && *duration <= kMaxDuration) {
+        if (parameter == Parameter::kStopFor) return StopChange{*duration};
+        return RepairTimeChange{*duration};
+      }
       return absl::InvalidArgumentError(
           "must be a non-negative duration such as 30m, of at most 10 years");
+    }
+    case Parameter::kRepairPriority: {
+      RepairPriorityChange change;
+      if (text.find_first_of("+-*") != 0 &&
+          update_field(change.priority, value,
+                       {.max = 1000, .is_integer = true})
+              .ok())
+        return change;
+      return absl::InvalidArgumentError("must be an integer from 0 to 1000");
     }
     case Parameter::kVariantMix:
       return parse_weight(plant.variants, 0, text);

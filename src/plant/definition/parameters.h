@@ -46,20 +46,45 @@ enum class Parameter : std::uint32_t {
   kRemovePart,
   kThreshold,
   kDue,
+  kRepairPriority,
+  kRemainingRepairTime,
 };
-inline constexpr std::array<std::string_view, 30> kParameterNames = {
-    "fork",          "stop_for",    "cycle_time",
-    "interval",      "travel_time", "dwell_time",
-    "mtbf",          "mttr",        "capacity",
-    "count",         "batch_size",  "rework_rate",
-    "scrap_rate",    "calendar",    "overtime",
-    "variant_mix",   "color_mix",   "watch",
-    "insert",        "remove",      "add_sensor",
-    "remove_sensor", "selection",   "selected_value",
-    "order",         "inventory",   "move_part",
-    "remove_part",   "threshold",   "due"};
+inline constexpr std::array<std::string_view, 32> kParameterNames = {
+    "fork",
+    "stop_for",
+    "cycle_time",
+    "interval",
+    "travel_time",
+    "dwell_time",
+    "mtbf",
+    "mttr",
+    "capacity",
+    "count",
+    "batch_size",
+    "rework_rate",
+    "scrap_rate",
+    "calendar",
+    "overtime",
+    "variant_mix",
+    "color_mix",
+    "watch",
+    "insert",
+    "remove",
+    "add_sensor",
+    "remove_sensor",
+    "selection",
+    "selected_value",
+    "order",
+    "inventory",
+    "move_part",
+    "remove_part",
+    "threshold",
+    "due",
+    "repair_priority",
+    "remaining_repair_time"};
 
 inline constexpr SensorIndex kSensorsPerObject = 32;
+static_assert(kParameterNames.size() <= kSensorsPerObject);
 
 constexpr SensorIndex get_parameter_sensor(ObjectIndex object,
                                            Parameter parameter) {
@@ -105,6 +130,12 @@ bool has_parameter(const ObjectDefinition& object, Parameter parameter);
 struct StopChange {
   Duration duration = 0;
 };
+struct RepairPriorityChange {
+  std::uint32_t priority = 0;
+};
+struct RepairTimeChange {
+  Duration remaining_time = 0;
+};
 struct WeightChange {
   // As for WeightRecord.
   std::uint32_t key = 0;
@@ -138,7 +169,8 @@ std::optional<PartId> parse_correctable_id(std::string_view text);
 using ParameterChange =
     std::variant<Parameters, StopChange, WeightChange, PartId, RemovalChange,
                  SensorRemovalChange, OrderChange, TransferTimeChange,
-                 PartCorrection, DueChange>;
+                 PartCorrection, DueChange, RepairPriorityChange,
+                 RepairTimeChange>;
 
 // Interprets `value`, which may be relative to `current`, or to the input link
 // of a transfer. Whether it fails depends on neither. Requires:

@@ -65,6 +65,8 @@ void estimate_failures(const ObjectDefinition& object, const StateView& state,
               has_line ? record.line.failure_count : record.failure_count,
               estimates);
   }
+  // The observed downtime includes the wait for the crew, which a run adds.
+  if (object.repair_crew != kNoObject) return;
   if (const bool has_line = faults.line_repair_count > 0 && mtbf > 0;
       has_line || std::round(faults.repair_count) >= kObjectPriorCount) {
     const double factor = has_line ? record.line.repair_time : 1;

@@ -205,6 +205,10 @@ void link_objects(PlantDraft& draft) {
     ObjectDefinition& object = plant.objects[index];
     check_predecessors(draft, index, predecessors[index]);
     if (object.pool != kNoObject) link_pool(draft, index);
+    if (object.repair_crew != kNoObject &&
+        plant.objects[object.repair_crew].type != ObjectType::kCrew)
+      draft.add_object_error(index, "repair_crew",
+                             "must name an object of type crew");
     if (object.is_device()) link_device(draft, index);
     if (object.type != ObjectType::kCarrierPool) continue;
     if (plant.pools.size() == kNoIndex) {

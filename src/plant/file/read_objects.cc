@@ -138,6 +138,8 @@ class ObjectReader {
     if (mttr && mttr->mean == 0) reader_.add_error("mttr", "must be positive");
     parameters_.mtbf = mtbf.value_or(Distribution{});
     parameters_.mttr = mttr.value_or(Distribution{});
+    object_.repair_crew =
+        read_object_name(reader_, "repair_crew", plant_).value_or(kNoObject);
   }
 
   void read_pool() {
@@ -148,6 +150,7 @@ class ObjectReader {
             .read_integer("count", 0,
                           is_fleet ? kMaxVehicleCount : kMaxInstantCapacity)
             .value_or(1);
+    if (object_.type == ObjectType::kCrew) return;
     object_.return_time = reader_.read_duration("return_time").value_or(0);
     if (!is_fleet) return;
     draft_.speed = reader_.read_number("speed", 0.01, 100).value_or(1);

@@ -11,6 +11,7 @@
 #include "plant/flow/transit_time.h"
 #include "plant/inventory/placement.h"
 #include "plant/resources/availability.h"
+#include "plant/resources/crews.h"
 #include "plant/resources/loans.h"
 #include "plant/tracking/tracking_hooks.h"
 
@@ -593,7 +594,9 @@ void advance_object(AnyStep auto& step) {
   if (step.is_tracked() && !reconcile_evidence(step)) [[unlikely]] {
     return;
   }
-  if (step.is_running()) {
+  if (step.kIsGeneral && step.has_type(ObjectType::kCrew)) [[unlikely]] {
+    assign_crew_members(step);
+  } else if (step.is_running()) {
     if (step.kHasSpecialRules && is_pool(step.get_object().type)) {
       serve_borrowers(step);
     } else {

@@ -146,7 +146,8 @@ TEST(GeneratorTest, ReferencePlantHasEveryTypeAndTheRequiredTraffic) {
       remote_count += StateView(state.bytes).get_outputs()[output].sent_count;
     }
   }
-  EXPECT_EQ(types.size(), static_cast<std::size_t>(ObjectType::kSpare));
+  // Every declared type but the last: the reference plant has no crew.
+  EXPECT_EQ(types.size(), static_cast<std::size_t>(ObjectType::kCrew));
   const std::uint64_t handoff_count = plant.get_totals().handoff_count;
   EXPECT_GE(handoff_count * (8 * kHour / kDuration), 25000000);
   // The share in the first minutes exceeds that of a shift, which must be 3%.

@@ -19,6 +19,7 @@
 #include "plant/kpi/observed_time.h"
 #include "plant/orders/orders.h"
 #include "plant/resources/availability.h"
+#include "plant/resources/crews.h"
 #include "plant/resources/loans.h"
 #include "plant/state/specialized_step.h"
 #include "plant/tracking/contents.h"
@@ -118,6 +119,8 @@ void dispatch_message(Step& step, const Event& event, const Message& message) {
       return handle_tracking_message(step, event, message);
     case MessageKind::kOrder:
       return handle_order_message(step, event.sender, message);
+    case MessageKind::kRepair:
+      return handle_repair_message(step, event.sender, message);
     case MessageKind::kExitLogRequest:
       return step.set_tracking_flag(kLogsExits, true);
     case MessageKind::kSupplyQuery:

@@ -8,6 +8,7 @@
 #include "plant/estimation/estimates.h"
 #include "plant/flow/transit_time.h"
 #include "plant/kpi/kpi.h"
+#include "plant/resources/crews.h"
 #include "plant/state/current_object.h"
 #include "plant/state/held_parts.h"
 
@@ -147,6 +148,10 @@ void add_conditions(const PlantDefinition& plant, const StateView& state,
   if (stoppage.stop_until > core.updated_at) {
     result["stopped_until"] = format_time(stoppage.stop_until);
   }
+  if (const auto* const request = state.find_record<RepairRequestRecord>())
+    result["awaits_crew"] = request->has_member == 0;
+  if (const auto* const record = state.find_record<RepairPriorityRecord>())
+    result["repair_priority"] = record->priority;
   const auto discrepancy = state.copy_record<DiscrepancyRecord>();
   result["discrepancy_count"] = discrepancy.count;
   if (discrepancy.count == 0) return;
@@ -162,6 +167,11 @@ void add_conditions(const PlantDefinition& plant, const StateView& state,
 void add_loans(const PlantDefinition& plant, const StateView& state,
                Json& result) {
   result["in_use_count"] = state.copy_record<LoanRecord>().count;
+  state.visit_records<RepairJobRecord>(
+      [&](ObjectIndex object, const RepairJobRecord& job) {
+        result["repairs"].push_back({{"object", plant.objects[object].name},
+                                     {"awaits_crew", job.has_member == 0}});
+      });
   state.visit_records<VehicleRecord>(
       [&](std::uint32_t vehicle, const VehicleRecord& record) {
         const bool is_driving = record.route != kNoObject;

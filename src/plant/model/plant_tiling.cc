@@ -62,6 +62,8 @@ std::vector<ObjectCoupling> list_couplings(const PlantDefinition& plant) {
   for (ObjectIndex index = 0; index < plant.objects.size(); ++index) {
     const ObjectDefinition& object = plant.objects[index];
     if (object.is_device()) couplings.push_back({index, object.station});
+    if (object.repair_crew != kNoObject)
+      couplings.push_back({index, object.repair_crew, 0, 4});
     if (object.pool != kNoObject) {
       const ObjectDefinition& pool = plant.objects[object.pool];
       couplings.push_back(

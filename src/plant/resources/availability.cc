@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "plant/resources/crews.h"
 #include "plant/resources/failure_times.h"
 #include "plant/tracking/tracking_hooks.h"
 
@@ -13,7 +14,11 @@ constexpr Duration kSlowdownFactor = 2;
 
 ActivityPrediction get_stoppage_prediction(const Step& step) {
   const auto stoppage = step.get_view().copy_record<StoppageRecord>();
-  const Time end = std::max(stoppage.stop_until, stoppage.repair_time);
+  // The crew learns of the end of a repair even during a planned stop.
+  const Time end =
+      has_repair_crew(step) && stoppage.repair_time > step.get_time()
+          ? stoppage.repair_time
+          : std::max(stoppage.stop_until, stoppage.repair_time);
   return {step.get_view().get_core().has_condition(kOffShift)
               ? Activity::kOffShift
               : Activity::kDown,
@@ -174,6 +179,7 @@ void update_conditions(Step& step) {
         step.get_object().station, 0,
         {.kind = MessageKind::kDeviceStatus, .flag = !was_stopped});
   }
+  if (has_repair_crew(step)) update_repair(step);
 }
 
 void update_shift(Step& step) {
@@ -232,7 +238,12 @@ void set_sensor_active(Step& step, SensorIndex sensor, bool is_active) {
   if (is_active && record == nullptr) {
     step.append_record(ActiveSensorRecord{step.get_time()}, sensor);
   } else if (!is_active && record != nullptr) {
+    const bool was_reported = find_reported_failure(step).has_value();
     step.erase_record(record);
+    // The sensor overrides a remaining_repair_time.
+    if (step.is_live() && has_repair_crew(step) && was_reported &&
+        !find_reported_failure(step))
+      end_sampled_failure(step);
   }
   update_conditions(step);
 }
@@ -244,7 +255,10 @@ void schedule_sensors_clear(Step& step) {
       is_only_not_running(step)) {
     return clear_sensors(step);
   }
-  const Time start_time = find_reported_failure(step).value_or(step.get_time());
+  const std::optional<Time> failure_time = find_reported_failure(step);
+  if (failure_time && has_repair_crew(step))
+    return sample_reported_repair(step, *failure_time);
+  const Time start_time = failure_time.value_or(step.get_time());
   step.send_message(step.get_index(), draw_repair_time(step, start_time),
                     {.kind = MessageKind::kSensorsClear});
 }

@@ -142,6 +142,8 @@ enum class MessageKind : std::uint8_t {
   kInventory = 100,
   // See plant/orders/due_orders.h.
   kExitLogRequest = 110,
+  // See plant/resources/crews.cc.
+  kRepair,
 };
 
 struct Message {

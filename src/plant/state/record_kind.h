@@ -132,6 +132,9 @@ enum class RecordKind : std::uint16_t {
   kThreshold = 217,
   kOrderDueTime = 230,
   kExitLog = 231,
+  kRepairRequest = 232,
+  kRepairPriority = 233,
+  kRepairJob = 234,
 };
 
 }  // namespace twinwarp::plant

@@ -57,7 +57,8 @@ inline void check_loans(const PlantDefinition& plant,
     count += kind == MessageKind::kLend || kind == MessageKind::kReturn;
   }
   for (const ObjectState& state : snapshot.objects) {
-    if (!is_pool(plant.objects[state.object].type)) continue;
+    const ObjectType type = plant.objects[state.object].type;
+    if (!is_pool(type) || type == ObjectType::kCrew) continue;
     count -= StateView(state.bytes).copy_record<LoanRecord>().count;
   }
   ASSERT_EQ(count, 0);

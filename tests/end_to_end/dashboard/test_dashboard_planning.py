@@ -3,6 +3,7 @@
 import re
 
 from end_to_end.api import test_losses as losses
+from end_to_end.what_if import test_what_if_crews as crews
 from end_to_end.what_if import test_what_if_due_dates as due_dates
 
 SLOW_LINE = losses.create_line("90s")
@@ -44,3 +45,11 @@ def test_form_runs_both_studies(start_cluster, browser):
     browser.enter_text("[name$='value']", "60s..90s")
     browser.click_control("Run")
     browser.wait_for_text(".scenario-details", "none in this range")
+
+
+def test_crew_lists_its_repairs(start_cluster, browser):
+    cluster = start_cluster(plant=crews.PLANT, node_count=1)
+    cluster.send_request("POST", "/v1/changes", {"changes": [crews.THREE_REPAIRS]})
+    browser.open_page(f"{cluster.url}/#plant/object/mechanics")
+    text = browser.wait_for_text("[aria-label='mechanics']", "waits for its crew")
+    assert text.count("is being repaired") == 2

@@ -148,6 +148,9 @@ export interface ObjectState {
   gates?: Gate[];
   unaccounted_count?: number;
   alarms?: { sensor: string; since: string }[];
+  awaits_crew?: boolean;
+  repair_priority?: number;
+  repairs?: { object: string; awaits_crew: boolean }[];
   stopped_until?: string;
   discrepancy_count?: number;
   last_discrepancy?: { kind: string; time: string };

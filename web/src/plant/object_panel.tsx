@@ -14,10 +14,21 @@ import { type TimeSelection, useInstant } from "./time_selection";
 
 const POLL_INTERVAL_MS = 1000;
 
+function describeRepair(awaitsCrew?: boolean): string | undefined {
+  if (awaitsCrew === undefined) return undefined;
+  return awaitsCrew ? "waits for its crew" : "is being repaired";
+}
+
 function ObjectFacts({ state }: { state: ObjectState }): VNode {
   const { stopped_until, last_discrepancy: discrepancy } = state;
   const rows = [
     ["stopped until", stopped_until && formatDateTime(stopped_until)],
+    ["repair", describeRepair(state.awaits_crew)],
+    ["repair priority", state.repair_priority],
+    ...(state.repairs ?? []).map(({ object, awaits_crew }) => [
+      <PlantLink kind="object" name={object} />,
+      describeRepair(awaits_crew),
+    ]),
     ["type", state.type],
     ["area", <PlantLink kind="area" name={state.area} />],
     ["departed", state.departed_count],

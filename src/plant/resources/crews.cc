@@ -1,0 +1,139 @@
+#include "plant/resources/crews.h"
+
+#include <algorithm>
+#include <vector>
+
+#include "plant/resources/availability.h"
+#include "plant/resources/failure_times.h"
+
+namespace twinwarp::plant {
+namespace {
+
+// Message::link of MessageKind::kRepair.
+enum RepairMessageStep : std::uint16_t {
+  // To the crew, which answers it. `number` is the priority.
+  kRepairRequested,
+  kRepairEnded,
+  // From the crew. `flag` is whether the object has a member.
+  kRepairAnswered,
+};
+
+void send_to_crew(Step& step, RepairMessageStep message_step) {
+  step.send_message(
+      step.get_plant().objects[step.get_index()].repair_crew, 0,
+      {.kind = MessageKind::kRepair,
+       .link = message_step,
+       .number = static_cast<std::uint32_t>(
+           step.get_view().copy_record<RepairPriorityRecord>().priority)});
+}
+
+Time get_repair_end_time(const Step& step) {
+  return step.get_view().copy_record<StoppageRecord>().repair_time;
+}
+
+void resume_repair(Step& step) {
+  if (get_repair_end_time(step) != kMaxTime) return;
+  const Time end_time =
+      step.get_time() +
+      step.get_view().copy_record<RepairRequestRecord>().remaining_time;
+  step.upsert_record<StoppageRecord>().repair_time = end_time;
+}
+
+}  // namespace
+
+void update_repair(Step& step) {
+  const Time end_time = get_repair_end_time(step);
+  const auto* const request =
+      step.get_view().find_record<RepairRequestRecord>();
+  if (end_time <= step.get_time() && !find_reported_failure(step)) {
+    if (request == nullptr) return;
+    step.erase_record(request);
+    return send_to_crew(step, kRepairEnded);
+  }
+  if (request == nullptr) {
+    step.append_record(RepairRequestRecord{});
+    send_to_crew(step, kRepairRequested);
+  } else if (request->has_member) {
+    return resume_repair(step);
+  }
+  if (end_time <= step.get_time() || end_time == kMaxTime) return;
+  step.upsert_record<RepairRequestRecord>().remaining_time =
+      end_time - step.get_time();
+  step.upsert_record<StoppageRecord>().repair_time = kMaxTime;
+}
+
+void set_repair_priority(Step& step, std::uint32_t priority) {
+  step.upsert_record<RepairPriorityRecord>().priority = priority;
+  if (step.get_view().find_record<RepairRequestRecord>() != nullptr)
+    send_to_crew(step, kRepairRequested);
+}
+
+void set_remaining_repair_time(Step& step, Duration duration) {
+  step.upsert_record<StoppageRecord>().repair_time = step.get_time() + duration;
+  update_conditions(step);
+}
+
+void sample_reported_repair(Step& step, Time start_time) {
+  if (get_repair_end_time(step) <= step.get_time()) {
+    // A repair that waits has made no progress.
+    const bool has_member =
+        step.get_view().copy_record<RepairRequestRecord>().has_member;
+    set_remaining_repair_time(
+        step,
+        draw_repair_time(step, has_member ? start_time : step.get_time()));
+  }
+  clear_sensors(step);
+}
+
+void handle_repair_message(Step& step, ObjectIndex sender,
+                           const Message& message) {
+  if (message.link == kRepairRequested) {
+    auto& job = step.upsert_record<RepairJobRecord>(sender);
+    job.priority = message.number;
+    job.is_answered = 0;
+  } else if (message.link == kRepairEnded) {
+    step.erase_records<RepairJobRecord>(
+        [&](ObjectIndex object, const auto&) { return object == sender; });
+  } else if (const auto* const request =
+                 step.get_view().find_record<RepairRequestRecord>()) {
+    step.modify_record(request).has_member = message.flag;
+    update_conditions(step);
+  }
+}
+
+void assign_crew_members(Step& step) {
+  std::vector<std::pair<ObjectIndex, const RepairJobRecord*>> jobs;
+  step.get_view().visit_records<RepairJobRecord>(
+      [&](ObjectIndex object, const RepairJobRecord& job) {
+        jobs.emplace_back(object, &job);
+      });
+  // Only a higher priority takes a member away.
+  std::ranges::stable_sort(jobs, std::greater(), [](const auto& entry) {
+    return std::pair(entry.second->priority, entry.second->has_member);
+  });
+  const std::size_t busy_count = std::min<std::size_t>(
+      jobs.size(), step.is_running() ? step.get_capacity() : 0);
+  for (std::size_t rank = 0; const auto& [object, job] : jobs) {
+    const bool has_member = rank++ < busy_count;
+    if (job->is_answered && job->has_member == has_member) continue;
+    step.modify_record(job) = {job->priority, has_member, 1};
+    step.send_message(object, 0,
+                      {.kind = MessageKind::kRepair,
+                       .flag = has_member,
+                       .link = kRepairAnswered});
+  }
+  step.upsert_record<LoanRecord>().count = busy_count;
+}
+
+void revise_repairs(Step& step, ObjectIndex former_crew) {
+  const ObjectDefinitions& objects = step.get_plant().objects;
+  step.erase_records<RepairJobRecord>([&](ObjectIndex object, const auto&) {
+    return objects[object].repair_crew != step.get_index();
+  });
+  if (objects[step.get_index()].repair_crew == former_crew) return;
+  resume_repair(step);
+  step.erase_all_records<RepairRequestRecord>();
+  if (has_repair_crew(step)) update_repair(step);
+}
+
+}  // namespace twinwarp::plant
