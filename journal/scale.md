@@ -64,7 +64,7 @@ own work does not grow with the nodes: it has ten children at any size.
 **A mistake in the test.** The two machines were destroyed by two steps, which ran 8 s apart. That measured two
 single failures of neighboring replicas, not one double failure.
 
-## 1,000 again, with zones and cheap epochs
+## 500, with zones and cheap epochs
 
-**Question.** Only release 0.1.0 has run at this size. The trees now have two levels of relays, the coordinator merges every report itself, and any silent primary costs an epoch of all nodes.
-Do the promises hold through churn, destroyed machines and a zone that is cut off, and what binds next? 160 machines have no second level of relays, and six times fewer stalls.
+**Question.** Only release 0.1.0 has run on more than 160 machines, and no more than 500 were available now. The trees now have two levels of relays, the coordinator merges every report itself, and any silent primary costs an epoch of all nodes.
+Do the promises hold through churn, destroyed machines and a zone that is cut off, and what binds next? 160 machines have few relays on the second level, and a third of the stalls.
