@@ -39,6 +39,18 @@ reply's segments. Rates are over 14 s, one run each.
 The segment writer took 18% of the core, mostly for syncs, and 5% once it grouped them for 80 ms. The multiple is now 16.
 The link's 53 MB/s take a whole core, so half of that beside the feed leaves almost no idle time. We kept the pause.
 
+## A zone on limited links
+
+`bench/zone_repair.py` gives each of nine local nodes an inbound link of 100 Mbit/s with a queue of 50 ms, and replaces each zone in turn. With 4 MiB in flight,
+repair filled that queue, which commit shares. The receiver now sizes its replies so that their round trip, without the sender's own time, stays within 10 ms of the lowest.
+
+| Replies | Share of the link | Rise of the lag p99 | Highest lag of the loss and rejoin, ms |
+|---|---|---|---|
+| 512 KiB | 0.85; 0.86; 0.84 | 79%; 41%; none | 1,357; 576; 628 |
+| Sized by delay, at a load average of about 50 | 0.69; 0.65; 0.60 | 22%; 19%; 59% | 320; 435; 460 |
+
+A fixed rate would need the link's speed as a setting.
+
 ## Evicted sources
 
 At first only members of the epoch were asked. Seed 13036693 left the last copy of a segment on a node that was evicted for one

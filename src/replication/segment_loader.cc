@@ -17,8 +17,7 @@ namespace twinwarp {
 namespace {
 
 constexpr Duration kCopyTimeout = 2 * kSecond;
-// Reading or receiving this much takes about a millisecond.
-constexpr std::size_t kMaxReplyBytes = 512 << 10;
+constexpr std::size_t kMaxReplyBytes = ReplySizeController::kMaxBytes;
 constexpr std::size_t kMaxUnsyncedReplyCount = 16;
 // Both sides hold a segment whole while it travels in pages.
 constexpr std::size_t kMaxPagedLoadCount = 2;
@@ -52,7 +51,12 @@ SegmentLoader::SegmentLoader(const NodeContext& context,
             request.end_index() == request.begin_index() + 1
                 ? WorkClass::kPointQuery
                 : WorkClass::kRepair,
-            [this, request, reply] { reply(read_segments(request)); });
+            [this, request, reply, time = context_.clock.get_monotonic_time()] {
+              pb::SegmentReply result = read_segments(request);
+              result.set_service_duration(context_.clock.get_monotonic_time() -
+                                          time);
+              reply(std::move(result));
+            });
       });
 }
 
@@ -292,11 +296,19 @@ void SegmentLoader::request_segments(const std::shared_ptr<Transfer>& transfer,
   request.set_lp(lp);
   request.set_begin_index(boost::icl::first(missing));
   request.set_end_index(boost::icl::last_next(*missing.begin()));
-  request.set_max_bytes(get_max_reply_bytes());
+  request.set_max_bytes(
+      std::min(get_max_reply_bytes(),
+               transfer->is_load ? SIZE_MAX : reply_size_.get_reply_bytes()));
   request.set_offset(transfer->received_bytes.size());
   context_.messenger.call_peer<pb::SegmentReply>(
       transfer->candidates.back(), Lane::kBulk, request, kCopyTimeout,
-      [this, transfer](absl::StatusOr<pb::SegmentReply> reply) {
+      [this, transfer, send_time = context_.clock.get_monotonic_time()](
+          absl::StatusOr<pb::SegmentReply> reply) {
+        if (reply.ok() && !transfer->is_load && !reply->copies().empty()) {
+          const Time now = context_.clock.get_monotonic_time();
+          reply_size_.record_reply(now, transfer->candidates.back().target,
+                                   now - send_time - reply->service_duration());
+        }
         if (reply.ok()) return store_segments(transfer, *reply);
         if (is_participant(view_.configuration,
                            transfer->candidates.back().target))

@@ -13,6 +13,7 @@
 #include "cluster/node_context.h"
 #include "history/segment_store.h"
 #include "replication/replication.pb.h"
+#include "replication/reply_size_controller.h"
 
 namespace twinwarp {
 
@@ -106,6 +107,7 @@ class SegmentLoader {
   // A moving average.
   Duration tick_delay_ = 0;
   Time pause_end_time_ = 0;
+  ReplySizeController reply_size_;
   std::uint64_t route_counter_ = 0;
 };
 

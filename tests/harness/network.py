@@ -8,13 +8,14 @@ import contextlib
 import ctypes
 import fcntl
 import os
+import re
 import select
 import struct
 import subprocess
 import time
 from collections import deque
 from pathlib import Path
-from typing import Iterable, Iterator
+from typing import Callable, Iterable, Iterator
 
 from harness.workers import Workers
 
@@ -84,6 +85,38 @@ class Network:
             hook = "route hook output priority 0"
             with self._apply_action(hook, links, "meta mark set 1"):
                 yield
+
+    def limit_inbound_links(self, bit_rate: int, queue_bytes: int) -> None:
+        """Gives each node a switch port, whose FIFO queue all its peers share."""
+        commands = ["qdisc add dev lo root handle 1: htb"]
+        rules = []
+        for node, port in enumerate(self._peer_ports):
+            name = f"1:{node + 1:x}"
+            commands += [
+                f"class add dev lo parent 1: classid {name} htb rate {bit_rate}"
+                " quantum 1500",
+                f"qdisc add dev lo parent {name} bfifo limit {queue_bytes}",
+            ]
+            action = f"meta priority set {name}"
+            rules += [
+                f"tcp dport {port} {action}",
+                f"ct mark {get_group_id(node)} ct direction reply {action}",
+            ]
+        run_system_command("ip link set lo mtu 9000 gso_max_size 9000")
+        run_system_command("tc -batch -", "\n".join(commands))
+        self._add_table("filter hook output priority 0", rules)
+
+    def start_counting_bytes(self) -> Callable[[], list[int]]:
+        """Returns a function that lists the bytes that each node has sent since."""
+        nodes = range(len(self._peer_ports))
+        rules = [f"meta skgid {get_group_id(node)} counter" for node in nodes]
+        table = self._add_table("filter hook output priority 0", rules)
+
+        def list_sent_bytes() -> list[int]:
+            text = subprocess.check_output(["nft", "list", "table", "ip", table])
+            return [int(count) for count in re.findall(rb"bytes (\d+)", text)]
+
+        return list_sent_bytes
 
     @contextlib.contextmanager
     def _apply_action(
