@@ -105,6 +105,30 @@ def check_healthy_lag(record: Record) -> Iterator[str]:
             yield f"{exchange} has lag={lag / SECOND:.2f}s while healthy"
 
 
+def measure_zone_loss_lags(record: Record) -> list[tuple[str, float]]:
+    """Returns the highest lag, in seconds, from each loss of a zone to its repair."""
+    repair_times = [note.start for note in record.select_exchanges("NOTE", "repaired")]
+    reads = record.select_exchanges("GET", "/v1/commit", 200)
+    reads.sort(key=lambda read: read.end)
+    results = []
+    for note in record.select_exchanges("NOTE", "zone loss"):
+        end = min(time for time in repair_times if time > note.start)
+        commit_point = max_lag = 0
+        # A read that waits for the recovery shows the stall only by its end.
+        for read in reads:
+            if note.start < read.end <= end and commit_point:
+                max_lag = max(max_lag, read.end - commit_point)
+            commit_point = max(commit_point, parse_time(read.response["commit_point"]))
+        results.append((note.response, round(max_lag / SECOND, 2)))
+    return results
+
+
+def check_zone_loss_lag(record: Record) -> Iterator[str]:
+    for name, lag in measure_zone_loss_lags(record):
+        if lag * SECOND >= MAX_HEALTHY_LAG:
+            yield f"the loss of a zone by fault={name} caused lag={lag}s"
+
+
 def _are_healthy(polls: list[Exchange]) -> bool:
     return all(
         poll.status == 200

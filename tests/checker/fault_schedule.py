@@ -14,7 +14,7 @@ from harness.upgrade_fault import upgrade_nodes
 
 ALL_FAULTS = FAULTS | COMPOUND_FAULTS | STALL_FAULTS | {"upgrade": upgrade_nodes}
 # G10 and N1: commit must resume while these last, on two nodes or a whole zone.
-_OUTAGE_FAULTS = {"kill", "pause", "wipe", "old-disk", "damage", "partition"}
+_OUTAGE_FAULTS = set("kill pause wipe old-disk damage partition power-loss".split())
 
 
 class HistoryLostError(Exception):
@@ -68,6 +68,8 @@ def _run_trial(
         for name, nodes in steps:
             cluster.log_event(f"fault={name} nodes={nodes}")
             recorder.add_note("fault", {"name": name, "nodes": nodes})
+            if name in _OUTAGE_FAULTS and cluster.nodes[0].get("zone"):
+                recorder.add_note("zone loss", name)
             stack.enter_context(ALL_FAULTS[name](cluster, nodes))
             time.sleep(generator.choice([0, generator.uniform(0, 1.5)]))
         time.sleep(generator.uniform(0.2, 3))

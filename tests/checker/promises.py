@@ -72,6 +72,7 @@ def check_record(directory: Path, checks_lag: bool = True) -> dict[str, Any]:
     }
     if checks_lag:
         checks["P4 healthy lag"] = commit_checks.check_healthy_lag(record)
+        checks["P4 zone loss lag"] = commit_checks.check_zone_loss_lag(record)
     violations = {
         name: {"count": len(messages), "examples": messages[:_MAX_EXAMPLE_COUNT]}
         for name, check in checks.items()
@@ -95,5 +96,6 @@ def check_record(directory: Path, checks_lag: bool = True) -> dict[str, Any]:
             len(note["events"]) for note in record.get_notes("followed_events")
         ),
         "faults": faults,
+        "zone_loss_lags": commit_checks.measure_zone_loss_lags(record),
     }
     return {"violations": violations, "coverage": coverage}

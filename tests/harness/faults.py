@@ -248,7 +248,8 @@ LANE_FAULTS: dict[str, Fault] = {
     "mtu": drop_large_packets,
     "firewall": block_connections,
 }
-FAULTS = PROCESS_FAULTS | DEVICE_FAULTS | LANE_FAULTS
+# Unlike power-cut, power-loss spares the other nodes. It needs virtual devices too.
+FAULTS = PROCESS_FAULTS | DEVICE_FAULTS | LANE_FAULTS | {"power-loss": cut_power}
 WHOLE_CLUSTER_FAULTS = {"kill-all", "all-disks-full", "power-cut"}
 
 

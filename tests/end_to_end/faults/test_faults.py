@@ -84,7 +84,8 @@ def test_guarantees_hold_after_downtime_and_live_damage(tmp_path):
 def test_guarantees_hold_when_zones_are_lost(tmp_path, layout):
     options = ("--seed=8", "--nodes=9", "--feed-rate=1000")
     options += (f"--cluster-options={layout} --segment-duration=3s",)
-    assert_guarantees_hold(tmp_path, ["partition", "pause", "wipe"], *options)
+    faults = ["partition", "pause", "power-loss", "wipe"]
+    assert_guarantees_hold(tmp_path, faults, *options)
 
 
 @pytest.mark.idle_cores
