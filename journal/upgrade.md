@@ -20,4 +20,6 @@ Triggering on the peer's version instead would be wrong: a node that merely rest
 state. So if at most two nodes did not switch in that way, the absent ones can be declared lost within the fault model, and the command does so after 10 s.
 Teaching the protocol which disks are current would remove that wait and the copying, but adds a second kind of cold start for a rare case.
 
-**Not tested:** a new model version through this command, since that needs a real later release. It takes the path of a restart, which `test_stored_cluster.py` covers.
+**Testing a new model version.** `twinwarp_next_model` links two other functions, which return the next wire and model versions. Its migration changes no state, but the
+switch, the sealing at it and the checks of versions are those of a real release; `test_stored_cluster.py` has real migrations. A second full build would have cost
+minutes of CI. The checker keeps `twinwarp_next`, with only another wire version, because it also changes back.

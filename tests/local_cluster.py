@@ -52,14 +52,16 @@ def run_twinwarp_json(*arguments: object, timeout: float = 300) -> Any:
 
 
 def wait_until(
-    condition: Callable[[], Optional[Result]], timeout: float = 60
+    condition: Callable[[], Optional[Result]],
+    timeout: float = 60,
+    poll_interval: float = 0.05,
 ) -> Result:
     """Polls `condition` and returns its first true value."""
     deadline = time.monotonic() + timeout
     while not (result := condition()):
         if time.monotonic() > deadline:
             raise TimeoutError(f"condition still false after timeout={timeout}s")
-        time.sleep(0.05)
+        time.sleep(poll_interval)
     return result
 
 

@@ -15,4 +15,7 @@ target_link_libraries(twinwarp PRIVATE twinwarp_cli)
 if(TWINWARP_BUILD_TESTS)
   add_executable(twinwarp_next twinwarp_main.cc next_wire_version_main.cc)
   target_link_libraries(twinwarp_next PRIVATE twinwarp_cli)
+  add_executable(twinwarp_next_model twinwarp_main.cc next_wire_version_main.cc
+                                     next_model_version_main.cc)
+  target_link_libraries(twinwarp_next_model PRIVATE twinwarp_cli)
 endif()

@@ -14,8 +14,9 @@
 #include "history/codec.h"
 #include "kernel/sequential_engine.h"
 #include "model/live_plant.h"
+#include "model/model_version.h"
 #include "model/plant_version.h"
-#include "plant/model/plant_model.h"
+#include "plant/definition/sensors.h"
 
 namespace twinwarp {
 namespace {
@@ -44,11 +45,11 @@ absl::StatusOr<Time> parse_time_field(const nlohmann::json& object,
 absl::StatusOr<pb::Genesis> fetch_revisions(HttpClient& client,
                                             const nlohmann::json& status) {
   if (const auto version = status.value("model_version", 0U);
-      version != plant::kModelVersion) {
+      version != get_program_model_version()) {
     return absl::FailedPreconditionError(
         fmt::format("the cluster runs model_version={}, and this program {}; "
                     "use the release that the cluster runs",
-                    version, plant::kModelVersion));
+                    version, get_program_model_version()));
   }
   TWINWARP_ASSIGN_OR_RETURN(const std::string body,
                             fetch_body(client, "/v1/plant/revisions"));
@@ -70,15 +71,15 @@ absl::Status check_replayable(const pb::Genesis& genesis,
                               std::string_view option, Time time) {
   const ModelVersion version =
       get_model_version(genesis, find_version(genesis, time));
-  if (version == plant::kModelVersion) return absl::OkStatus();
+  if (version == get_program_model_version()) return absl::OkStatus();
   return absl::FailedPreconditionError(fmt::format(
       "--{} selects history of model_version={}, which ends at {}; release {} "
       "can replay that history, and this release what follows {}",
       option, version,
       format_time(find_model_end(genesis, version).value_or(time)),
       get_last_release(version),
-      format_time(
-          find_model_end(genesis, plant::kModelVersion - 1).value_or(time))));
+      format_time(find_model_end(genesis, get_program_model_version() - 1)
+                      .value_or(time))));
 }
 
 absl::StatusOr<Snapshot> fetch_snapshot(HttpClient& client, LpIndex lp_count,
@@ -334,7 +335,7 @@ absl::StatusOr<ReplayResult> replay_history(const ClientOptions& options,
   TWINWARP_RETURN_IF_ERROR(check_replayable(genesis, "at", result.time));
   std::optional<Time> from = interval.from;
   if (!from) {
-    from = find_model_end(genesis, plant::kModelVersion - 1);
+    from = find_model_end(genesis, get_program_model_version() - 1);
     TWINWARP_ASSIGN_OR_RETURN(const Time history_start,
                               parse_time_field(status, "history_start"));
     if (history_start > from.value_or(genesis.start_time()) &&

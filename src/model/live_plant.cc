@@ -3,6 +3,7 @@
 #include <array>
 
 #include "base/status.h"
+#include "model/model_version.h"
 #include "model/plant_version.h"
 #include "model/revision/migration.h"
 #include "model/revision/plant_source.h"
@@ -52,9 +53,11 @@ PartitionedModel create_live_plant(const SharedDefinition& definition,
                                                    plant::Mode::kLive),
       .object_lps = definition->list_object_lps(),
       .lp_count = definition->lp_count,
-      .version = plant::kModelVersion,
+      .version = get_program_model_version(),
       .migrate_to_next_version = [definition](ModelVersion from,
                                               Snapshot& snapshot) {
+        // See model_version.h.
+        if (from == plant::kModelVersion) return;
         kRetiredVersions.at(from - 1).migrate_to_next_version(definition,
                                                               snapshot);
       }};
@@ -67,8 +70,8 @@ PartitionedModel create_live_plant(const SharedDefinition& definition,
   for (const RetiredVersion& version : kRetiredVersions) {
     partitioned.plant_versions.push_back(version.create_reader(definition));
   }
-  partitioned.plant_versions.push_back(
-      std::make_shared<PlantVersion>(definition));
+  partitioned.plant_versions.resize(partitioned.version,
+                                    std::make_shared<PlantVersion>(definition));
   partitioned.is_rate_change = [](const Reading& reading) {
     return plant::is_parameter_sensor(reading.sensor) &&
            plant::affects_event_rate(reading);

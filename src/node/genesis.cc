@@ -6,6 +6,7 @@
 #include "base/system_clock.h"
 #include "cluster/version_history.h"
 #include "model/live_plant.h"
+#include "model/model_version.h"
 #include "model/plant_version.h"
 #include "node/allocator.h"
 #include "node/secrets.h"
@@ -34,7 +35,7 @@ absl::StatusOr<pb::Genesis> create_genesis(const ClusterConfig& config,
   genesis.set_format_version(kFormatVersion);
   genesis.set_cluster_id(generate_random_id());
   genesis.set_definition(compress_bytes(pinned_text));
-  genesis.set_model_version(plant::kModelVersion);
+  genesis.set_model_version(get_program_model_version());
   genesis.set_seed(config.seed);
   genesis.set_start_time(SystemClock().get_wall_time() / kMillisecond *
                              kMillisecond -

@@ -8,6 +8,7 @@
 
 #include "api/query/late_routes.h"
 #include "api/scenario/scenario_routes.h"
+#include "model/model_version.h"
 #include "node/allocator.h"
 #include "node/backup_routes.h"
 #include "node/credentials.h"
@@ -15,7 +16,6 @@
 #include "node/secrets.h"
 #include "node/wire_version.h"
 #include "placement/zones.h"
-#include "plant/model/plant_model.h"
 
 namespace twinwarp {
 namespace {
@@ -60,7 +60,7 @@ TcpNetworkOptions NodeIncarnation::get_network_options() const {
       .index = index_,
       .listen_host = config_.nodes[index_].listen_host,
       .format_version = get_wire_version(),
-      .model_version = plant::kModelVersion,
+      .model_version = get_program_model_version(),
       .token = config_.cluster_token,
       .upgrade_id = program_switch_.get_upgrade_id(),
       .on_upgrade_id =
@@ -100,7 +100,7 @@ absl::Status NodeIncarnation::start(DiskStorage::EarlierLayout earlier_layout) {
           .model_loader = {std::bind_front(load_node_model, config_.slow_lp),
                            std::bind_front(run_in_background,
                                            std::ref(loader_pool_)),
-                           plant::kModelVersion},
+                           get_program_model_version()},
           .on_service_created =
               [this](TwinService& service) { attach_service(service); },
           .on_declared_lost = [this] { is_declared_lost_ = true; }},

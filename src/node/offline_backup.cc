@@ -10,12 +10,12 @@
 #include "cluster/voter_set.h"
 #include "history/segment_codec.h"
 #include "ingest/series_claim_store.h"
+#include "model/model_version.h"
 #include "node/backup_continuation.h"
 #include "node/backup_copier.h"
 #include "node/genesis.h"
 #include "node/late_backup.h"
 #include "node/stopped_disk.h"
-#include "plant/model/plant_model.h"
 #include "storage/file_io.h"
 
 namespace twinwarp {
@@ -54,7 +54,7 @@ absl::StatusOr<OfflineHistory> read_offline_history(const StoppedDisks& disks) {
       OfflineHistory history,
       OfflineHistory::read_disks(
           pointers, {.load_model = std::bind_front(load_node_model, SlowLp()),
-                     .version = plant::kModelVersion}));
+                     .version = get_program_model_version()}));
   for (const auto& disk : disks) {
     if (std::ranges::count(history.get_disks(), disk.get()) == 0) {
       fmt::print(stderr,

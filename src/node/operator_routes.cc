@@ -6,9 +6,9 @@
 #include "api/admin/settings_json.h"
 #include "cluster/settings.h"
 #include "http/request_parsing.h"
+#include "model/model_version.h"
 #include "node/cluster_config.h"
 #include "node/program_check.h"
-#include "plant/model/plant_model.h"
 
 namespace twinwarp {
 namespace {
@@ -48,12 +48,12 @@ absl::Status create_cluster(TwinNode& twin, const HttpRequest& request,
         "the body must be a genesis; use `twinwarp cluster init`");
   }
   if (genesis.format_version() != kFormatVersion ||
-      genesis.model_version() != plant::kModelVersion) {
+      genesis.model_version() != get_program_model_version()) {
     return absl::InvalidArgumentError(
         fmt::format("the genesis has format_version={} and model_version={}; "
                     "this node creates clusters with {} and {}",
                     genesis.format_version(), genesis.model_version(),
-                    kFormatVersion, plant::kModelVersion));
+                    kFormatVersion, get_program_model_version()));
   }
   twin.create_cluster(genesis, respond_with_status(responder));
   return absl::OkStatus();

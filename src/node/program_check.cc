@@ -5,10 +5,10 @@
 #include "cluster/version_history.h"
 #include "formats/series/tag_map.h"
 #include "model/live_plant.h"
+#include "model/model_version.h"
 #include "node/certificates.h"
 #include "node/credentials.h"
 #include "node/wire_version.h"
-#include "plant/model/plant_model.h"
 
 namespace twinwarp {
 
@@ -16,7 +16,7 @@ nlohmann::json describe_program() {
   return {{"version", TWINWARP_VERSION},
           {"format_version", kFormatVersion},
           {"wire_version", get_wire_version()},
-          {"model_version", plant::kModelVersion}};
+          {"model_version", get_program_model_version()}};
 }
 
 absl::Status check_program(const ClusterConfig& config, NodeIndex index,
@@ -35,7 +35,8 @@ absl::Status check_program(const ClusterConfig& config, NodeIndex index,
     return absl::InvalidArgumentError("standard input is not a genesis");
   TWINWARP_RETURN_IF_ERROR(
       check_format_version("the cluster", cluster.format_version()));
-  TWINWARP_RETURN_IF_ERROR(check_model_support(cluster, plant::kModelVersion));
+  TWINWARP_RETURN_IF_ERROR(
+      check_model_support(cluster, get_program_model_version()));
   return load_live_plant(
              create_model_source(cluster, get_newest_revision_id(cluster)))
       .status();

@@ -67,6 +67,7 @@ void ProgramSwitch::check_installed_program(boost::asio::io_context& io_context,
                                             std::uint64_t id,
                                             std::string_view genesis,
                                             Callback<std::string> done) {
+  spdlog::info("checking the installed program {}", command_[0]);
   const auto check = std::make_shared<Check>(
       Check{id, std::move(done), boost::asio::steady_timer(io_context)});
   if (const absl::Status status = start_check(*check, genesis); !status.ok())

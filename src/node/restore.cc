@@ -15,6 +15,7 @@
 #include "ingest/gate_sources.h"
 #include "ingest/series_claim_store.h"
 #include "model/live_plant.h"
+#include "model/model_version.h"
 #include "node/backup.h"
 #include "node/backup_reader.h"
 #include "node/genesis.h"
@@ -23,7 +24,6 @@
 #include "node/table_backup.h"
 #include "placement/placement.h"
 #include "placement/zones.h"
-#include "plant/model/plant_model.h"
 #include "replication/replica_store.h"
 #include "storage/disk_storage.h"
 #include "table/table_store.h"
@@ -111,7 +111,7 @@ absl::StatusOr<PartitionedModel> load_compatible_model(
                     format_duration(duration)));
   }
   TWINWARP_RETURN_IF_ERROR(
-      check_model_support(archive.genesis, plant::kModelVersion));
+      check_model_support(archive.genesis, get_program_model_version()));
   TWINWARP_ASSIGN_OR_RETURN(
       PartitionedModel model,
       load_live_plant(create_model_source(

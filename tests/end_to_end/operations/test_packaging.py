@@ -7,6 +7,7 @@ import subprocess
 import pytest
 
 import local_cluster
+from end_to_end.operations.test_upgrade import NEXT_BINARY, Installation
 from local_cluster import BINARY, REPOSITORY
 
 
@@ -35,6 +36,34 @@ def test_packaged_program_runs_a_cluster(package_root, start_cluster, monkeypatc
     result = local_cluster.run_twinwarp_json("verify", "--url", cluster.url)
     cluster.stop()
     assert result["cluster_digest"] == result["replay_digest"]
+
+
+def test_next_package_upgrades_a_running_cluster(package_root, start_cluster, tmp_path):
+    """dpkg replaces the program in a root of its own, without the scripts."""
+    (package,) = package_root.glob("twinwarp_*.deb")
+    root, contents = tmp_path / "root", tmp_path / "contents"
+    (root / "var/lib/dpkg").mkdir(parents=True)
+
+    def install_package():
+        run_tool("dpkg-deb", "-Znone", "--build", contents, tmp_path / "next.deb")
+        run_tool(
+            *("dpkg", f"--root={root}", "--force-depends", "--force-not-root"),
+            *(f"--log={tmp_path}/dpkg.log", "--install", tmp_path / "next.deb"),
+        )
+
+    run_tool("dpkg-deb", "--raw-extract", package, contents)
+    for script in ("postinst", "prerm", "postrm", "md5sums"):
+        (contents / "DEBIAN" / script).unlink()
+    install_package()
+    cluster = start_cluster("--max-hold", "1m")
+    installation = Installation(cluster, root / "usr/bin/twinwarp")
+    shutil.copy(NEXT_BINARY, contents / "usr/bin/twinwarp")
+    with installation.run_load():
+        install_package()
+        assert installation.list_upgraded_nodes() == []
+        result = installation.run_upgrade()
+        assert result.returncode == 0, result.stderr
+    assert installation.list_upgraded_nodes() == [0, 1, 2, 3, 4]
 
 
 def test_program_prints_the_version_of_its_package(package_root):

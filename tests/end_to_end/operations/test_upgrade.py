@@ -1,8 +1,10 @@
-"""`twinwarp cluster upgrade`, to a program with another wire version."""
+"""`twinwarp cluster upgrade`, to a program with other wire and model versions."""
 
+import contextlib
 import json
 import shutil
 import signal
+import subprocess
 import time
 
 import pytest
@@ -11,18 +13,33 @@ from harness.client import Endpoints
 from harness.feed import run_feed
 from local_cluster import BINARY, run_twinwarp, wait_until
 
-NEXT_BINARY = BINARY.with_name("twinwarp_next")
+NEXT_BINARY = BINARY.with_name("twinwarp_next_model")
+STEP_MESSAGES = {
+    "check": "checking the installed program",
+    "switch": "switching to the installed program",
+    "start": "started: incarnation",
+    "election": "votes: ballot",
+    "migration": "switching from model_version",
+    "activation": "is active",
+}
 
 
 class Installation:
     """A cluster whose nodes have started from the path `program`."""
 
     def __init__(self, cluster, program):
+        """Installs BINARY, unless `program` exists."""
         self.cluster, self.program = cluster, program
         cluster.stop()
-        shutil.copy(BINARY, program)
+        if not program.exists():
+            shutil.copy(BINARY, program)
         run_twinwarp("cluster", "up", "--data-dir", cluster.directory, binary=program)
         self.first_version = self.get_wire_version(0)
+        self.first_time = cluster.get_commit_point()
+        self.first_summary = self.get_first_summary()
+
+    def get_first_summary(self):
+        return self.cluster.get_json(f"/v1/summary?at={self.first_time}")
 
     def install_program(self, failing_arguments="none"):
         """The new program fails if its arguments end with `failing_arguments`."""
@@ -54,7 +71,23 @@ class Installation:
     def verify_history(self):
         self.cluster.wait_for_commit(time.time_ns())
         run_twinwarp("cluster", "wait", "--url", self.cluster.url)
-        run_twinwarp("verify", "--url", self.cluster.url)
+        run_twinwarp("verify", "--url", self.cluster.url, binary=NEXT_BINARY)
+        old, new = self.cluster.get_json("/v1/status")["versions"]
+        assert new["model_version"] == old["model_version"] + 1
+        assert self.get_first_summary() == self.first_summary
+
+    @contextlib.contextmanager
+    def run_load(self):
+        """Checks afterwards that history has every reading of the holders."""
+        cluster = self.cluster
+        with run_feed(Endpoints(cluster.urls), 1000, "--allowance=2s") as report:
+            yield
+            cluster.wait_for_commit(time.time_ns())
+        assert report["acknowledged"] == report["sent"] > 0
+        self.verify_history()
+        path = f"/v1/readings?from={self.first_time}"
+        export = cluster.send_until_decided("GET", path).body
+        assert len(export.splitlines()) == report["sent"]
 
 
 @pytest.fixture
@@ -63,7 +96,6 @@ def installation(start_cluster, tmp_path):
 
 
 def test_all_nodes_switch_or_none(installation):
-    cluster = installation.cluster
     assert "already runs" in installation.run_upgrade().stderr
     installation.install_program(failing_arguments="--node 3 --check")
     error = installation.run_upgrade().stderr
@@ -71,13 +103,36 @@ def test_all_nodes_switch_or_none(installation):
     assert installation.list_upgraded_nodes() == []
 
     installation.install_program()
-    with run_feed(Endpoints(cluster.urls), 1000, "--allowance=2s") as report:
+    with installation.run_load():
         result = installation.run_upgrade()
-        cluster.wait_for_commit(time.time_ns())
-    assert result.returncode == 0, result.stderr
+        assert result.returncode == 0, result.stderr
     assert installation.list_upgraded_nodes() == [0, 1, 2, 3, 4]
-    assert report["acknowledged"] == report["sent"] > 0
-    installation.verify_history()
+
+
+@pytest.mark.parametrize("step", STEP_MESSAGES)
+def test_node_is_killed_at_each_step(installation, step):
+    """The victim is the first node that reaches the step."""
+    cluster = installation.cluster
+    installation.install_program()
+    offsets = [len(cluster.read_node_log(node)) for node in range(5)]
+    command = [BINARY, "cluster", "upgrade", "--url", cluster.url]
+
+    def find_victim():
+        for node, offset in enumerate(offsets):
+            if STEP_MESSAGES[step] in cluster.read_node_log(node)[offset:]:
+                return [node]
+
+    with installation.run_load():
+        with subprocess.Popen(command) as upgrade:
+            (victim,) = wait_until(find_victim, poll_interval=0.001)
+            cluster.kill_node(victim)
+            # As systemd does.
+            installation.start_node(victim)
+        if upgrade.returncode != 0:
+            assert step == "check"
+            result = installation.run_upgrade()
+            assert result.returncode == 0, result.stderr
+    assert installation.list_upgraded_nodes() == [0, 1, 2, 3, 4]
 
 
 def test_nodes_follow_the_one_that_has_switched(installation):
