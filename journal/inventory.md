@@ -55,4 +55,17 @@ committed, which takes 2.2 s for a stop. In every run, all sampled objects had t
 The largest node peaked at 696 MB. The nodes fell silent about when the census was committed. Two changes followed: each group of 1,024 objects
 forwards one request for a census instead of one for each object, and a Bloom filter of 64 bits keeps a single correction from reporting all 95,000 parts.
 Afterwards, at a load of about 80, four moves took 2.4 to 2.6 s, and the three with a recorded epoch changed none. The whole inventory took 9.2 s with 5 changes of epoch, and a peak of 773 MB.
-So that stall is not solved, and its cause has not been isolated.
+
+## The stall
+
+A profile of 137,729 bodies on five local nodes showed four tasks whose length followed the plant's size. The timeout for a silent primary is 150 ms.
+
+| Task | CPU time | Change |
+|---|---|---|
+| Exporting and sending the history of the instant | Up to 159 ms for the export alone | A batch has at most 1,024 objects. The others count as revised, so GVT waits for them as after a rollback. |
+| Applying that batch on four members | 673 ms in all, in a few tasks | The same |
+| Undoing the speculative census to free memory | 141 ms | At most 1,024 objects in one step, the senders of broadcasts last |
+| Purging cancelled events, which sorted the queue twice | 157 ms | It erases them in place |
+
+Two attempts fell short. Splitting only the log record left the export in one task, and was removed. With bounded batches but no flow control, the longest task took 77 ms, yet
+two of four requests still changed the epoch: elections took up to 204 ms, probably behind the batches on the live lane. Each part now waits until the last is durable.

@@ -94,7 +94,8 @@ class BlockedQueue {
   }
   std::vector<QueueEntry> list_entries() const;
   void erase_items_if(ItemPredicate should_erase) {
-    rebuild_queue(is_blocked_, should_erase);
+    if (!is_blocked_) return ordered_.erase_items_if(should_erase);
+    rebuild_queue(/*is_blocked=*/true, should_erase);
   }
 
   // For prefetching: the queue in use unless is_blocked(), and otherwise the

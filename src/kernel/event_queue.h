@@ -86,6 +86,23 @@ class EventQueue {
     return entries;
   }
 
+  // Takes linear time, since it does not sort.
+  template <typename Predicate>
+  void erase_items_if(Predicate should_erase) {
+    const std::vector<QueueEntry> entries = list_entries();
+    run_.clear();
+    run_index_ = 0;
+    heap_.clear();
+    buckets_ = {};
+    for (const QueueEntry& entry : entries) {
+      if (should_erase(get_item(entry), entry.object)) {
+        free_slots_.push_back(entry.slot);
+      } else {
+        buckets_.push_entry(entry);
+      }
+    }
+  }
+
  private:
   static constexpr std::size_t kMinRunSize = 32;
 

@@ -90,35 +90,74 @@ void HistoryRecorder::revise_history(Time time, std::uint32_t index) {
   revision_time_ = std::min(revision_time_, time);
 }
 
-void HistoryRecorder::revoke_revisions(std::span<const ObjectTimeline> objects,
-                                       TentativeSink& sink) const {
-  for (const auto& [index, time] : revisions_) {
-    sink.revoke_history(time, objects[index].object);
-  }
-}
-
 void HistoryRecorder::export_through(Time time,
                                      std::span<ObjectTimeline> objects,
                                      CommitSink* sink) {
+  const std::vector<std::uint32_t> indexes = take_changed_indexes(time);
+  if (sink != nullptr) record_history(time, indexes, {}, objects, *sink);
+  finish_export(time);
+}
+
+void HistoryRecorder::export_tentatively(Time time,
+                                         std::span<ObjectTimeline> objects,
+                                         TentativeSink& sink,
+                                         std::size_t max_object_count) {
+  const std::vector<std::uint32_t> changed_indexes = take_changed_indexes(time);
+  std::vector<TimedIndex> deferred;
+  if (changed_indexes.size() > max_object_count) {
+    for (const std::uint32_t index : changed_indexes)
+      deferred.emplace_back(get_valid_time(index) + 1, index);
+    const auto first = deferred.begin() + std::ptrdiff_t(max_object_count);
+    std::ranges::nth_element(deferred, first);
+    deferred.erase(deferred.begin(), first);
+    std::ranges::sort(deferred, {}, &TimedIndex::second);
+  }
+  std::vector<std::uint32_t> deferred_indexes;
+  for (const auto& [first_time, index] : deferred) {
+    deferred_indexes.push_back(index);
+    revisions_.erase(index);
+  }
+  std::vector<std::uint32_t> indexes;
+  std::ranges::set_difference(changed_indexes, deferred_indexes,
+                              std::back_inserter(indexes));
+  for (const auto& [index, first_time] : revisions_)
+    sink.revoke_history(first_time, objects[index].object);
+  record_history(time, indexes, deferred_indexes, objects, sink);
+  finish_export(time);
+  for (const auto& [first_time, index] : deferred)
+    revise_history(first_time, index);
+}
+
+std::vector<std::uint32_t> HistoryRecorder::take_changed_indexes(Time time) {
   TWINWARP_CHECK(time >= exported_time_);
   std::vector<std::uint32_t> indexes;
   for (; !state_changes_.empty() && state_changes_.top().first <= time;
        state_changes_.pop()) {
     indexes.push_back(state_changes_.top().second);
   }
-  if (sink != nullptr) {
-    for (auto entry = events_.lower_bound({get_unexported_time(), {}});
-         entry != events_.end() && entry->first.first <= time; ++entry) {
-      const auto& [event, index] = entry->second;
-      if (event.send_time > get_valid_time(index)) sink->record_event(event);
-    }
-    for (const auto& revision : revisions_) indexes.push_back(revision.first);
-    std::sort(indexes.begin(), indexes.end());
-    indexes.erase(std::unique(indexes.begin(), indexes.end()), indexes.end());
-    for (const std::uint32_t index : indexes) {
-      record_states(get_valid_time(index), time, objects[index], *sink);
+  for (const auto& revision : revisions_) indexes.push_back(revision.first);
+  std::sort(indexes.begin(), indexes.end());
+  indexes.erase(std::unique(indexes.begin(), indexes.end()), indexes.end());
+  return indexes;
+}
+
+void HistoryRecorder::record_history(
+    Time time, std::span<const std::uint32_t> indexes,
+    std::span<const std::uint32_t> deferred_indexes,
+    std::span<ObjectTimeline> objects, CommitSink& sink) {
+  for (auto entry = events_.lower_bound({get_unexported_time(), {}});
+       entry != events_.end() && entry->first.first <= time; ++entry) {
+    const auto& [event, index] = entry->second;
+    if (event.send_time > get_valid_time(index) &&
+        !std::ranges::binary_search(deferred_indexes, index)) {
+      sink.record_event(event);
     }
   }
+  for (const std::uint32_t index : indexes)
+    record_states(get_valid_time(index), time, objects[index], sink);
+}
+
+void HistoryRecorder::finish_export(Time time) {
   revisions_.clear();
   revision_time_ = kMaxTime;
   exported_time_ = time;

@@ -46,13 +46,14 @@ class HistoryRecorder {
     return std::min(revision_time_ - 1, exported_time_) + 1;
   }
 
-  // Revokes what the next export_through replaces.
-  void revoke_revisions(std::span<const ObjectTimeline> objects,
-                        TentativeSink& sink) const;
   // Passes the revised history, and the new history through `time`, to `sink`
   // unless that is null.
   void export_through(Time time, std::span<ObjectTimeline> objects,
                       CommitSink* sink);
+  // The same, after revoking what it replaces, for the `max_object_count`
+  // objects that are furthest behind. The others stay unexported.
+  void export_tentatively(Time time, std::span<ObjectTimeline> objects,
+                          TentativeSink& sink, std::size_t max_object_count);
   // Requires: the history through `time` is exported and final.
   void release_through(Time time);
 
@@ -77,6 +78,13 @@ class HistoryRecorder {
   void revise_history(Time time, std::uint32_t index);
   // The export of the object is right through the returned time.
   Time get_valid_time(std::uint32_t index) const;
+  // Returns, sorted, the objects with revisions or with changes through `time`.
+  std::vector<std::uint32_t> take_changed_indexes(Time time);
+  // Omits the events to the sorted `deferred_indexes`.
+  void record_history(Time time, std::span<const std::uint32_t> indexes,
+                      std::span<const std::uint32_t> deferred_indexes,
+                      std::span<ObjectTimeline> objects, CommitSink& sink);
+  void finish_export(Time time);
   void record_states(Time from, Time to, ObjectTimeline& object,
                      CommitSink& sink);
 

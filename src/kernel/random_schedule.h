@@ -103,6 +103,7 @@ class RandomSchedule {
         reported_waves_(worker_count_),
         gvt_(workload_.initial.time + 1) {
     options.records_history = true;
+    if (seed % 3 == 0) options.max_step_object_count = 2;
     for (Snapshot& part :
          split_snapshot(workload_.initial, *owners_, worker_count_)) {
       engines_.emplace_back(workload_.model, std::move(part), owners_,

@@ -255,10 +255,9 @@ Time TimeWarpEngine::report_barrier_gvt() {
 void TimeWarpEngine::export_history(Time time, TentativeSink& sink) {
   Implementation& engine = *implementation_;
   TWINWARP_CHECK(engine.options_.records_history);
-  engine.history_.revoke_revisions(engine.objects_, sink);
-  engine.history_.export_through(
+  engine.history_.export_tentatively(
       std::max(time, engine.history_.get_exported_time()), engine.objects_,
-      &sink);
+      sink, engine.options_.max_step_object_count);
 }
 
 Time TimeWarpEngine::get_pending_time() {

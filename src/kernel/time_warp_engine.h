@@ -48,6 +48,9 @@ struct TimeWarpOptions {
   // earliest work runs, and later work is undone to free memory for it.
   // Readings and batches are never refused: the caller applies backpressure.
   std::size_t memory_budget_bytes = std::size_t{128} << 20;
+  // Bounds the objects that one call exports, or rolls back to free memory. The
+  // caller must repeat export_history and run_events to handle the others.
+  std::size_t max_step_object_count = SIZE_MAX;
   // Required in order to pass a CommitSink.
   bool records_history = false;
   // Sorted times at which take_snapshot need not undo the later events. Each

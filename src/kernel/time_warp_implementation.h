@@ -90,7 +90,9 @@ class TimeWarpEngine::Implementation {
   void purge_cancelled_events();
   std::size_t get_log_allowance() const;
   bool reclaim_memory();
-  void roll_back_after(Time time);
+  // Returns false if that affects over `max_object_count` objects, and only so
+  // many were rolled back.
+  bool roll_back_after(Time time, std::size_t max_object_count = SIZE_MAX);
 
   const Model& model_;
   const std::shared_ptr<const std::vector<WorkerIndex>> owners_;

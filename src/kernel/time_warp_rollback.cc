@@ -214,7 +214,9 @@ bool TimeWarpEngine::Implementation::reclaim_memory() {
   const std::size_t reserve = time <= reserve_end_time_ ? reserve_bytes_ : 0;
   while (time < log_.get_max_time() &&
          log_.get_memory_bytes() >= get_log_allowance() + reserve) {
-    roll_back_after(std::midpoint(time, log_.get_max_time()));
+    if (!roll_back_after(std::midpoint(time, log_.get_max_time()),
+                         options_.max_step_object_count))
+      return false;
   }
   // Events at GVT always run. A quarter of the allowance is reserved for
   // stragglers, so that few of them cause a rollback here.
@@ -224,15 +226,22 @@ bool TimeWarpEngine::Implementation::reclaim_memory() {
              (time < log_.get_max_time() ? allowance : allowance / 4 * 3);
 }
 
-void TimeWarpEngine::Implementation::roll_back_after(Time time) {
-  for (std::uint32_t index = 0; index < objects_.size(); ++index) {
+bool TimeWarpEngine::Implementation::roll_back_after(
+    Time time, std::size_t max_object_count) {
+  // A model's broadcasts tend to start at low indexes. Undoing their senders
+  // first would undo all receivers in one step.
+  std::size_t count = 0;
+  for (std::uint32_t index = objects_.size(); index-- > 0;) {
     ObjectTimeline& object = objects_[index];
+    if (object.latest.time > time && ++count > max_object_count) break;
     object.latest = object.rewind_state(
         [&](const RecordLink& link) { return link.time > time; }, undone_);
     requeue_undone_events(index, /*holds_outputs=*/false);
   }
   apply_anti_messages();
+  if (count > max_object_count) return false;
   log_.release_discarded_after(time);
+  return true;
 }
 
 }  // namespace twinwarp

@@ -36,6 +36,9 @@ constexpr Duration kMaxWriteAheadLag = 2 * kLead;
 // A history batch is built in one piece, which must take far less than the
 // failure timeout.
 constexpr std::uint64_t kMaxBatchEventCount = 20000;
+// An inventory changes all objects in one instant. Exporting or undoing this
+// many takes about 10 ms.
+constexpr std::size_t kMaxStepObjectCount = 1024;
 
 constexpr Duration kSliceDuration = kMillisecond;
 constexpr std::size_t kMaxSliceEventCount = 4096;
@@ -101,6 +104,8 @@ LiveTimeline::LiveTimeline(const NodeContext& context,
       engine_(*model_->model, std::move(snapshot),
               list_owners(*model_, configuration), context.get_index(),
               {.memory_budget_bytes = get_engine_budget(context),
+               .max_step_object_count = std::min(
+                   kMaxStepObjectCount, context.memory_budget_bytes >> 16),
                .records_history = true,
                .cancels_aggressively = context.has_unbounded_optimism}) {
   window.start_engine();
@@ -362,6 +367,7 @@ void LiveTimeline::send_batches() {
 
 void LiveTimeline::write_spans(LogWriter& writer) {
   if (recorder_) recorder_->write_spans(writer);
+  if (has_partial_batch_) write_history_through(covered_time_, writer);
 }
 
 // Delaying the next commit for the sealing of the last bounds the memory.
@@ -395,6 +401,11 @@ void LiveTimeline::write_history_through(Time time, LogWriter& writer) {
   // No batch can advance GVT past an instant that is still being executed, and
   // each would repeat the export of that whole instant.
   if (is_executing_ && engine_.has_pending_event(first_time)) return;
+  // Pings would wait behind the parts that the members have yet to apply.
+  if (has_partial_batch_ &&
+      writer.get_durable_batch_count() < writer.get_batch_count()) {
+    return;
+  }
   write_batch(writer);
 }
 
@@ -405,6 +416,7 @@ void LiveTimeline::write_batch(LogWriter& writer) {
   TWINWARP_CHECK(first_time > final_time_);
   ProblemRecordingSink sink(problems_, writer);
   engine_.export_history(covered_time_, sink);
+  has_partial_batch_ = engine_.get_unexported_time() <= covered_time_;
   writer.write_batch(first_time, covered_time_);
   unbatched_reading_time_ = kMaxTime;
   while (!steps_.empty() && steps_.front().first <= covered_time_) {

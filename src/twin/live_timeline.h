@@ -65,7 +65,8 @@ class LiveTimeline {
     return std::min({engine_.get_pending_time(), get_unbatched_time(),
                      get_postponed_time()});
   }
-  // Writes what a bulk step has finished. Call it after each slice.
+  // Writes what a bulk step has finished, or the next part of a history batch.
+  // Call it after each slice.
   void write_spans(LogWriter& writer);
   // See Report.unwritten_time.
   std::optional<Time> get_unwritten_time() const;
@@ -175,6 +176,8 @@ class LiveTimeline {
   LpProjector projector_{*model_->model, context_.clock};
   // Whether the last slice ended with work left.
   bool is_executing_ = false;
+  // Whether the last history batch has left out some objects.
+  bool has_partial_batch_ = false;
 };
 
 }  // namespace twinwarp
