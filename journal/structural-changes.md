@@ -29,6 +29,28 @@ shared baseline, whose tiles describe the other plant.
 - We expected to need the revision in each stored reading. One number in each batch suffices: the primary
   refuses a batch whose revision ends before one of its readings.
 
+## Where an edit's time goes
+
+One buffer was added to the reference plant on five local nodes, each with all 400 tails. The figures are CPU time from single profiles on a busy server.
+
+| Step | Before, ms | After, ms | Change |
+|---|---|---|---|
+| Comparing the files, on one node | 1,340 | About 1,100 | The first parse omits the analysis of the flow, and the previous revision is decompressed once |
+| Loading the revision, on every node | 660 | The same | |
+| The lead of the switch, as elapsed time | 500 | The same | |
+| `twinwarp feed` loads the revision, while its gateways hold the commit point; as elapsed time | 700 to 1,100 | About 500 | It loads in the background, but still migrates its own plant at the switch |
+| Sealing and migrating each tail | 525 | 375 | A checkpoint is compressed once, for the log and for its segment, and quickly at a switch |
+
+Witnesses now seal after the replicas, which form a quorum without them. So commit waits for three fifths of that work.
+
+A wrong guess: the syncs of 400 segment files were expected to dominate, but the recovery took as long on tmpfs.
+
+| Not done | Why |
+|---|---|
+| A lead of 250 ms | Built and reverted: connectors rely on 400 ms to learn a new sensor before its first reading |
+| Migrating only the LPs that an edit affects | It saves a fifth of the stall, since every LP must still end its segment at the switch |
+| Parsing only the changed entries | The analysis of the flow has no incremental form. It would be the next step: three parses are most of the time to the commit. |
+
 ## Limits
 
 The number of LPs is fixed, so a plant that grows severalfold needs a new cluster for more parallelism. Tombstones

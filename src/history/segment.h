@@ -25,7 +25,8 @@ struct LpState {
   std::vector<Reading> last_readings;
 };
 
-// A checkpoint as a span delivered it, which saves compressing it again.
+// A checkpoint as a span delivered it or the log has it, which saves
+// compressing it again.
 struct CompressedSnapshot {
   Time time = kMinTime;
   VersionIndex version = 0;

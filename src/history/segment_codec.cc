@@ -146,6 +146,12 @@ std::vector<StateChange> unpack_part_changes(
              : unpack_last_changes(part.changes(), selection.to);
 }
 
+bool has_compressed_checkpoint(const Segment& segment) {
+  const auto& [time, version, bytes] = segment.compressed_checkpoint;
+  return !bytes.empty() && time == segment.checkpoint.snapshot.time &&
+         version == segment.version;
+}
+
 }  // namespace
 
 ReadingRange SegmentEncoder::get_remaining_readings(
@@ -256,9 +262,8 @@ std::string SegmentEncoder::finish_encoding(const Segment& segment) {
   part.mutable_reading_part_end_times()->Add(reading_part_end_times_.begin(),
                                              reading_part_end_times_.end());
   const Snapshot& snapshot = segment.checkpoint.snapshot;
-  if (const auto& [time, version, bytes] = segment.compressed_checkpoint;
-      !bytes.empty() && time == snapshot.time && version == segment.version) {
-    part.set_compressed_checkpoint(bytes);
+  if (has_compressed_checkpoint(segment)) {
+    part.set_compressed_checkpoint(segment.compressed_checkpoint.bytes);
     part.mutable_checkpoint()->set_reading_digest(snapshot.reading_digest);
   } else if (collector_) {
     // A scan of the readings alone so does not decode it.
@@ -286,6 +291,15 @@ std::string SegmentEncoder::finish_encoding(const Segment& segment) {
                         collector_ || part.compressed_checkpoint().empty()
                             ? compression_level_
                             : kFastCompressionLevel);
+}
+
+void compress_checkpoint(Segment& segment, int compression_level) {
+  if (has_compressed_checkpoint(segment)) return;
+  const Snapshot& snapshot = segment.checkpoint.snapshot;
+  segment.compressed_checkpoint = {
+      snapshot.time, segment.version,
+      compress_bytes(pack_snapshot(snapshot).SerializeAsString(),
+                     compression_level)};
 }
 
 std::string encode_segment(const Segment& segment, Time end_time) {

@@ -88,6 +88,9 @@ class SegmentEncoder {
   std::shared_ptr<EntryCollector> collector_;
 };
 
+// Sets Segment::compressed_checkpoint, which all later encodings then share.
+void compress_checkpoint(Segment& segment, int compression_level);
+
 // Runs all steps of a SegmentEncoder.
 std::string encode_segment(const Segment& segment, Time end_time);
 

@@ -5,6 +5,7 @@
 #include <boost/asio/signal_set.hpp>
 #include <csignal>
 #include <fstream>
+#include <future>
 #include <nlohmann/json.hpp>
 
 #include "base/files.h"
@@ -119,8 +120,18 @@ class SyntheticPlant {
       if (entry.revision() <= newest_revision_) continue;
       newest_revision_ = entry.revision();
       newest_switch_time_ = entry.time();
-      sensors.add_switch(entry.time(), [this, genesis, &entry] {
-        return load_revision(*genesis, entry);
+      // The gateways hold the commit point while they wait for the plant.
+      const bool is_last = &entry == &*genesis->switches().rbegin();
+      const auto definition =
+          std::async(is_last ? std::launch::async : std::launch::deferred,
+                     [genesis, id = entry.revision_id()] {
+                       return twinwarp::load_definition(
+                                  create_model_source(*genesis, id))
+                           .value();
+                     })
+              .share();
+      sensors.add_switch(entry.time(), [this, definition, time = entry.time()] {
+        return begin_revision(definition.get(), time);
       });
     }
     return absl::OkStatus();
@@ -148,13 +159,10 @@ class SyntheticPlant {
     return revision;
   }
 
-  SyntheticSensors::Revision load_revision(const pb::Genesis& genesis,
-                                           const pb::VersionSwitch& entry) {
-    const auto next = twinwarp::load_definition(
-                          create_model_source(genesis, entry.revision_id()))
-                          .value();
+  SyntheticSensors::Revision begin_revision(
+      const std::shared_ptr<plant::PlantDefinition>& next, Time switch_time) {
     next->revision_end_times = definition_->revision_end_times;
-    next->revision_end_times.push_back(entry.time());
+    next->revision_end_times.push_back(switch_time);
     // A new object gets a gateway of its LP.
     std::vector<std::uint32_t> lp_gateways(next->lp_count);
     std::vector<std::uint32_t>& gateways = shard_.object_gateways;

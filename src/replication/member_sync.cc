@@ -31,18 +31,28 @@ void MemberSync::sync_replicas(std::uint64_t released_index,
   pending_count_ = 1;
   next_index_ = 0;
   status_ = absl::OkStatus();
-  post_step();
+  post_step(WorkClass::kRecovery);
 }
 
-void MemberSync::post_step() {
-  context_.node.tasks.post_task(
-      WorkClass::kRecovery, lifetime_.guard_callback([this] {
-        for (int count = 0; next_index_ < request_.lps_size(); ++count) {
-          if (count == kMaxStepsPerTask) return post_step();
-          if (advance_replica(next_index_)) ++next_index_;
-        }
-        finish_step(absl::OkStatus());
-      }));
+void MemberSync::post_step(WorkClass work_class) {
+  context_.node.tasks.post_task(work_class, lifetime_.guard_callback([this] {
+    bool is_sealing = false;
+    for (int count = 0; next_index_ < request_.lps_size(); ++count) {
+      // At a switch every tail is sealed. The replicas form a quorum, so
+      // they go first.
+      if (count == kMaxStepsPerTask) {
+        return post_step(is_sealing && request_.is_witness()
+                             ? WorkClass::kReadings
+                             : WorkClass::kRecovery);
+      }
+      if (advance_replica(next_index_)) {
+        ++next_index_;
+      } else {
+        is_sealing = true;
+      }
+    }
+    finish_step(absl::OkStatus());
+  }));
 }
 
 bool MemberSync::advance_replica(int index) {

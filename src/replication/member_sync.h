@@ -18,7 +18,7 @@ class MemberSync {
                      Callback<pb::SyncReply> reply);
 
  private:
-  void post_step();
+  void post_step(WorkClass work_class);
   // Returns whether the LP at `index` of the request needs no further step.
   bool advance_replica(int index);
   void finish_step(const absl::Status& status);

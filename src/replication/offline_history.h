@@ -11,6 +11,7 @@
 
 #include "consensus/register.pb.h"
 #include "replication/offline_replicas.h"
+#include "transport/network.h"
 
 namespace twinwarp {
 

@@ -83,8 +83,11 @@ struct ReplicaNode : Clock, Network {
   std::string describe_replica(LpIndex lp) const {
     const Replica* replica = replicas->find_replica(lp);
     if (replica == nullptr) return "";
+    // That cache changes the encoding, but not the contents.
+    Segment tail = replica->tail;
+    tail.compressed_checkpoint = {};
     return std::to_string(replica->covered_time) +
-           encode_segment(replica->tail, kMaxTime);
+           encode_segment(tail, kMaxTime);
   }
 
   Time now = 0;

@@ -233,6 +233,8 @@ void ReplicaStore::migrate_checkpoint(Replica& replica) {
                        *get_model(tail.version), *get_model(tail.version + 1),
                        tail.checkpoint.snapshot);
   }
+  // Commit waits for this on all LPs.
+  compress_checkpoint(tail, kFastCompressionLevel);
   // No restart may repeat the migration for history that was computed from its
   // result.
   log_tail(replica.id.lp);

@@ -220,6 +220,7 @@ void ReplicaStore::log_tail(LpIndex lp) {
   pb::Reset& reset = *record_.add_entries()->mutable_reset();
   reset = replica.describe_state(lp);
   reset.mutable_spans()->Add(replica.spans.begin(), replica.spans.end());
+  compress_checkpoint(replica.tail, kDefaultCompressionLevel);
   reset.set_tail(encode_segment(replica.tail, kMaxTime));
 }
 

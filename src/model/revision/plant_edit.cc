@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "absl/strings/str_cat.h"
+#include "absl/strings/str_join.h"
 #include "base/compression.h"
 #include "base/status.h"
 #include "model/revision/numbering.h"
@@ -26,12 +28,20 @@ PlantFileParts split_plant_file(std::string_view text) {
           std::move(sensors.entries)};
 }
 
+// It allocates once for a range of absl::string_view.
+std::string join_entries(const std::vector<std::string_view>& entries) {
+  std::vector<absl::string_view> views;
+  views.reserve(entries.size());
+  for (const std::string_view entry : entries)
+    views.emplace_back(entry.data(), entry.size());
+  return absl::StrJoin(views, ",");
+}
+
 std::string join_plant_file(const PlantFileParts& parts) {
   std::string fields = parts.fields.dump();
   fields.pop_back();
-  return fmt::format(R"({},"objects":[{}],"sensors":[{}]}})", fields,
-                     fmt::join(parts.objects, ","),
-                     fmt::join(parts.sensors, ","));
+  return absl::StrCat(fields, R"(,"objects":[)", join_entries(parts.objects),
+                      R"(],"sensors":[)", join_entries(parts.sensors), "]}");
 }
 
 // A calendar that equals a stored one stays unchanged, and so keeps the offsets
@@ -54,13 +64,16 @@ void pin_edited_calendars(const plant::PlantDefinition& definition,
 absl::StatusOr<PlantEdit> create_plant_edit(
     const ModelSource& source, const plant::PlantDefinition& current,
     std::string_view text) try {
-  TWINWARP_ASSIGN_OR_RETURN(auto edited, plant::parse_plant(text));
+  TWINWARP_ASSIGN_OR_RETURN(auto edited, plant::parse_plant_outline(text));
   const std::string edited_text = minify_json(text);
   PlantFileParts edited_parts = split_plant_file(edited_text);
-  TWINWARP_ASSIGN_OR_RETURN(pb::RevisedPlant revised,
-                            read_revised_plant(source));
-  const std::string current_text = minify_json(revised.file());
-  const PlantFileParts current_parts = split_plant_file(current_text);
+  TWINWARP_ASSIGN_OR_RETURN(const std::string base, read_delta_base(source));
+  pb::RevisedPlant revised;
+  if (!source.deltas.empty()) {
+    TWINWARP_ASSIGN_OR_RETURN(revised, decode_revised_plant(base));
+  }
+  const PlantFileParts current_parts =
+      split_plant_file(source.deltas.empty() ? base : revised.file());
   pin_edited_calendars(*edited, current_parts.fields, edited_parts.fields);
 
   const auto find_declared_lp = [&](ObjectIndex position) {
@@ -81,7 +94,6 @@ absl::StatusOr<PlantEdit> create_plant_edit(
   TWINWARP_ASSIGN_OR_RETURN(
       edit.definition,
       plant::parse_revision(revised.file(), &revised.numbering()));
-  TWINWARP_ASSIGN_OR_RETURN(const std::string base, read_delta_base(source));
   edit.delta = compress_delta(base, revised.SerializeAsString());
   return edit;
 } catch (const std::exception& error) {

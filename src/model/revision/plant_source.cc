@@ -8,7 +8,6 @@
 #include "plant/file/plant_file.h"
 
 namespace twinwarp {
-namespace {
 
 absl::StatusOr<pb::RevisedPlant> decode_revised_plant(
     const std::string& bytes) {
@@ -17,8 +16,6 @@ absl::StatusOr<pb::RevisedPlant> decode_revised_plant(
   return absl::DataLossError(
       "a plant revision is not a valid Protobuf message");
 }
-
-}  // namespace
 
 std::string minify_json(std::string_view text) {
   if (text.starts_with("\xef\xbb\xbf")) text.remove_prefix(3);

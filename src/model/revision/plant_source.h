@@ -22,6 +22,9 @@ std::string minify_json(std::string_view text);
 // Returns the bytes against which the next delta is compressed.
 absl::StatusOr<std::string> read_delta_base(const ModelSource& source);
 
+// Requires: `bytes` is the delta base of a revision after 0.
+absl::StatusOr<pb::RevisedPlant> decode_revised_plant(const std::string& bytes);
+
 // Revision 0 has no numbering.
 absl::StatusOr<pb::RevisedPlant> read_revised_plant(const ModelSource& source);
 

@@ -47,6 +47,8 @@ struct PlantDraft {
   // Null for revision 0.
   const pb::Numbering* numbering = nullptr;
   FileOrigin origin = FileOrigin::kNew;
+  // See parse_plant_outline.
+  bool is_outline = false;
   // Whether a calendar has used this machine's tzdata.
   bool has_loaded_time_zone = false;
 };

@@ -66,6 +66,7 @@ void read_draft(std::string_view text, std::size_t max_error_count,
   draft.plant.thresholds = read_thresholds(file, draft.plant);
   file.reject_unread_fields();
   link_objects(draft);
+  if (draft.is_outline) return;
   if (draft.errors.empty()) check_flow(draft);
   if (draft.errors.empty()) assign_kpi_roles(draft.plant);
 }
@@ -102,16 +103,14 @@ std::vector<PlantError> build_draft(std::string_view text,
       {.reason = "is not valid JSON: " + describe_syntax_error(text, code)}};
 }
 
-absl::StatusOr<PlantDraft> build_valid_draft(
-    std::string_view text, FileOrigin origin = FileOrigin::kNew,
-    const pb::Numbering* numbering = nullptr) {
-  PlantDraft draft;
-  draft.origin = origin;
-  draft.numbering = numbering;
+absl::StatusOr<PlantDraft> build_valid_draft(std::string_view text,
+                                             PlantDraft draft = {}) {
   const std::vector<PlantError> errors =
       build_draft(text, kMaxCountedErrorCount, draft);
   if (errors.empty()) {
-    numbering == nullptr ? assign_lps(draft) : inherit_object_fields(draft);
+    if (draft.is_outline) return draft;
+    draft.numbering == nullptr ? assign_lps(draft)
+                               : inherit_object_fields(draft);
     mark_remote_devices(draft.plant.objects);
     assign_positions(draft);
     return draft;
@@ -162,8 +161,16 @@ std::vector<PlantError> validate_plant(std::string_view text) {
 
 absl::StatusOr<std::shared_ptr<PlantDefinition>> parse_revision(
     std::string_view text, const pb::Numbering* numbering) {
-  return complete_definition(
-      build_valid_draft(text, FileOrigin::kStored, numbering));
+  return complete_definition(build_valid_draft(
+      text, {.numbering = numbering, .origin = FileOrigin::kStored}));
+}
+
+absl::StatusOr<std::shared_ptr<const PlantDefinition>> parse_plant_outline(
+    std::string_view text) {
+  absl::StatusOr<PlantDraft> draft =
+      build_valid_draft(text, {.is_outline = true});
+  if (!draft.ok()) return draft.status();
+  return std::make_shared<PlantDefinition>(std::move(draft->plant));
 }
 
 absl::StatusOr<std::shared_ptr<const PlantDefinition>> parse_plant(

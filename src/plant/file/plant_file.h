@@ -48,6 +48,11 @@ absl::StatusOr<std::shared_ptr<const PlantDefinition>> parse_plant(
 absl::StatusOr<std::shared_ptr<PlantDefinition>> parse_revision(
     std::string_view text, const pb::Numbering* numbering);
 
+// Returns only the entries of a new file and their links, without the checks
+// and the analysis of the flow, and without LPs.
+absl::StatusOr<std::shared_ptr<const PlantDefinition>> parse_plant_outline(
+    std::string_view text);
+
 // Writes the UTC offsets of `plant` into the calendars of its `file`.
 void pin_time_zones(const PlantDefinition& plant, nlohmann::ordered_json& file);
 
