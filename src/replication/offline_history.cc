@@ -27,16 +27,18 @@ absl::StatusOr<OfflineHistory> OfflineHistory::read_disks(
   TWINWARP_RETURN_IF_ERROR(models.update_newest_model());
   history.lp_count_ = models.get_newest_model().lp_count;
   const CommitEvidence evidence = history.read_registers();
+  Time tail_end_time = kMinTime;
   for (OfflineDisk* disk : history.disks_) {
     OfflineReplicas replicas =
         read_offline_replicas(*disk, history.genesis_, models, evidence);
     history.commit_time_ = std::max(history.commit_time_, replicas.commit_time);
+    tail_end_time = std::max(tail_end_time, replicas.tail_end_time);
     for (auto& [id, copy] : replicas.segments) {
       SegmentCopy& longest = history.tail_segments_[id];
       if (copy.end_time > longest.end_time) longest = std::move(copy);
     }
   }
-  history.find_missing_times();
+  history.find_missing_times(tail_end_time);
   return history;
 }
 
@@ -166,14 +168,12 @@ absl::StatusOr<LpState> OfflineHistory::read_state(LpIndex lp, Time time) {
   return restore_lp(segment, time);
 }
 
-void OfflineHistory::find_missing_times() {
+void OfflineHistory::find_missing_times(Time tail_end_time) {
   const SegmentLayout layout = get_layout();
   source_indexes_.resize(lp_count_);
   // A switch that the genesis lacks would end a sealed segment early. There is
   // none before a committed tail ends, or before a segment begins.
-  Time layout_end_time = genesis_.start_time();
-  for (const auto& [id, copy] : tail_segments_)
-    layout_end_time = std::max(layout_end_time, copy.end_time);
+  Time layout_end_time = std::max<Time>(genesis_.start_time(), tail_end_time);
   const Time first_time = boost::icl::first(get_retained_times());
   std::vector<TimeSet> stored_times(lp_count_);
   for (LpIndex lp = 0; lp < lp_count_; ++lp) {

@@ -72,7 +72,7 @@ class OfflineHistory {
                                                  SegmentId id) const;
   // Returns the copy that extends furthest.
   std::optional<SegmentCopy> read_segment(SegmentId id);
-  void find_missing_times();
+  void find_missing_times(Time tail_end_time);
 
   pb::Genesis genesis_;
   pb::ControlState control_state_;

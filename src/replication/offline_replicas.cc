@@ -71,8 +71,7 @@ pb::CommitPoint find_covered_point(const Replica& replica,
 
 void extract_segments(ReplicaStore& replicas, SegmentStore& sealed,
                       const SegmentLayout& layout, LpIndex lp,
-                      const pb::CommitPoint& commit,
-                      std::map<SegmentId, SegmentCopy>& segments) {
+                      const pb::CommitPoint& commit, OfflineReplicas& result) {
   const Replica& replica = *replicas.find_replica(lp);
   SegmentId id = replica.id;
   while (replicas.has_complete_segment(lp, commit))
@@ -80,7 +79,8 @@ void extract_segments(ReplicaStore& replicas, SegmentStore& sealed,
   while (id < replica.id) {
     SegmentId last = id;
     std::string encoded = sealed.read_link_target(last).value();
-    segments[last] = {std::move(encoded), layout.get_end_time(last), id.index};
+    result.segments[last] = {std::move(encoded), layout.get_end_time(last),
+                             id.index};
     id.index = last.index + 1;
   }
   // The tail lacks the changes of a span.
@@ -88,13 +88,15 @@ void extract_segments(ReplicaStore& replicas, SegmentStore& sealed,
       replica.spans.empty()
           ? commit.time()
           : std::min<Time>(commit.time(), replica.spans.front().begin_time());
+  result.tail_end_time =
+      std::max({result.tail_end_time, end_time, layout.get_begin_time(id)});
   if (end_time <= layout.get_begin_time(id)) return;
   SegmentCopier copier({.to = end_time});
   for (SegmentScan scan; scan.scan_part(replica.tail, copier);) {
   }
   copier.get_copy().version = replica.tail.version;
-  segments[id] = {encode_segment(copier.get_copy(), end_time), end_time,
-                  id.index};
+  result.segments[id] = {encode_segment(copier.get_copy(), end_time), end_time,
+                         id.index};
 }
 
 }  // namespace
@@ -135,7 +137,7 @@ OfflineReplicas read_offline_replicas(Storage& storage, pb::Genesis& genesis,
   for (LpIndex lp = 0; lp < lp_count; ++lp) {
     if (const Replica* replica = replicas.find_replica(lp)) {
       extract_segments(replicas, sealed, context.get_layout(), lp,
-                       find_covered_point(*replica, points), result.segments);
+                       find_covered_point(*replica, points), result);
     }
   }
   return result;

@@ -31,6 +31,8 @@ struct OfflineReplicas {
   std::map<SegmentId, SegmentCopy> segments;
   // The latest time that the disk and the evidence show as committed.
   Time commit_time = kMinTime;
+  // The latest time through which a tail is committed, or at which one begins.
+  Time tail_end_time = kMinTime;
 };
 
 // Replays the replica log of a stopped node. `storage` must discard its writes
