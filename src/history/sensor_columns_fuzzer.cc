@@ -59,7 +59,7 @@ void check_round_trip(std::string_view input) {
   if (readings.empty()) return;
   const SensorIndex sensor = readings.back().sensor;
   std::erase_if(readings, [&](const auto& x) { return x.sensor != sensor; });
-  TWINWARP_CHECK(unpack_sensor_columns(columns, sensor).value() == readings);
+  TWINWARP_CHECK(unpack_sensor_columns(columns, {sensor}).value() == readings);
 }
 
 // Streams with valid checksums give an error, or one reading at most per token.

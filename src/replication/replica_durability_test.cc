@@ -25,6 +25,7 @@ struct ReplicaNode : Clock, Network {
       : context{create_member(index),
                 2,
                 1 << 20,
+                1 << 20,
                 false,
                 genesis,
                 model,
