@@ -5,6 +5,7 @@ import heapq
 import itertools
 import json
 import random
+import shutil
 import tempfile
 from pathlib import Path
 from typing import Any, Iterable, Iterator, Optional
@@ -13,6 +14,7 @@ from urllib.parse import quote
 from checker.record import Recorder, RecordingClient
 from harness.client import SECOND, Client, Endpoints, get_time
 from harness.deployment import Deployment
+from harness.faults import FAULTS
 from local_cluster import BINARY, LocalCluster, parse_time, run_twinwarp, wait_until
 
 # No admitted reading, the feed's included, is stamped later after it is sent.
@@ -84,8 +86,7 @@ class Audit:
             self._recorder.add_note("revision", note)
 
     def query_backup(self, directory: Path, paths: list[str]) -> None:
-        """Completes the backup, restores it on one node and repeats `paths` there."""
-        run_backup(self._deployment.endpoints, directory, check=True)
+        """Restores a backup on one node, repeats `paths` there, and deletes it."""
         with tempfile.TemporaryDirectory() as root, LocalCluster(
             Path(root), None, f"--backup={directory}", node_count=1
         ) as cluster:
@@ -93,6 +94,18 @@ class Audit:
             client = RecordingClient("restored", self._recorder, endpoints)
             for path in dict.fromkeys(paths):
                 client.send_until_decided("GET", path)
+        shutil.rmtree(directory)
+
+    def back_up_disks(self, directory: Path) -> None:
+        """Kills all nodes of the local cluster, and backs up all disks but two."""
+        cluster = self._deployment.cluster
+        assert cluster, "the activity disk-backup needs a local cluster"
+        nodes = cluster.generator.sample(cluster.nodes, cluster.node_count - 2)
+        fault = {"name": "disk-backup", "nodes": cluster.indices}
+        self._recorder.add_note("fault", fault)
+        with FAULTS["kill-all"](cluster, cluster.indices):
+            disks = (node["data_dir"] for node in nodes)
+            run_twinwarp("backup", "--data-dir", *disks, f"--output={directory}")
 
     def export_history(self, objects: list[str]) -> None:
         """Exports the readings of `objects`, or all readings if it is empty."""

@@ -6,9 +6,11 @@ from pathlib import Path
 from typing import Any
 
 from checker import (
+    access,
     answer_checks,
     capacity_changes,
     commit_checks,
+    comparisons,
     event_feed,
     late_archive_checks,
     reading_checks,
@@ -26,6 +28,7 @@ from checker.settings_changes import check_settings_order
 from checker.source_deletions import check_source_deletions
 
 _MAX_EXAMPLE_COUNT = 3
+_COMPARISONS = (comparisons.TRENDS, comparisons.PRECISION, comparisons.INVENTORIES)
 
 
 def check_record(directory: Path, checks_lag: bool = True) -> dict[str, Any]:
@@ -66,6 +69,9 @@ def check_record(directory: Path, checks_lag: bool = True) -> dict[str, Any]:
         "N4 event order": event_feed.check_followed_events(record),
         "N4 event states": event_feed.check_event_states(record),
         "N5 late archive": late_archive_checks.check_late_archive(record, writes),
+        **{x: comparisons.check_comparisons(record, x) for x in _COMPARISONS},
+        "N9 revocations": access.check_revocations(record),
+        "N9 audit log": access.check_audit_log(record),
         "I10 deletions": check_source_deletions(record),
         "Q3 retention": check_retention(record),
         "HTTP statuses": commit_checks.check_statuses(record, revisions, reports),
@@ -95,6 +101,8 @@ def check_record(directory: Path, checks_lag: bool = True) -> dict[str, Any]:
         "followed_event_count": sum(
             len(note["events"]) for note in record.get_notes("followed_events")
         ),
+        "comparison_counts": {x: len(record.get_notes(x)) for x in _COMPARISONS},
+        "token_statuses": Counter(x["status"] for x in record.get_notes("token_use")),
         "faults": faults,
         "zone_loss_lags": commit_checks.measure_zone_loss_lags(record),
     }

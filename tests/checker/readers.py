@@ -25,9 +25,11 @@ class Reader:
         asked_paths: list[str],
         earliest_time: int,
         queries_plant: bool,
+        queries_losses: bool,
     ) -> None:
         """`queries_plant` adds PLANT_QUERY_PATHS, which earlier releases refuse."""
         self._plant_query_weight = 2 if queries_plant else 0
+        self._loss_query_weight = 0.2 if queries_losses else 0
         self._client = client
         self._node = client.node
         self._generator = generator
@@ -77,6 +79,7 @@ class Reader:
             (1, f"/v1/kpis?{interval}&object={name}"),
             (self._plant_query_weight / 8, f"/v1/kpis?{interval}"),
             (self._plant_query_weight, f"{generator.choice(PLANT_QUERY_PATHS)}{time}"),
+            (self._loss_query_weight, f"/v1/losses?{interval}"),
             (20, generator.choice(self._asked_paths or [resource])),
         ]
         weights, paths = zip(*weighted_paths)

@@ -2,13 +2,14 @@
 
 import contextlib
 import random
-import shutil
 from functools import partial
 from pathlib import Path
-from typing import Any, Collection, Iterator, Optional, TypeVar
+from typing import Any, Callable, Collection, Iterator, Optional, TypeVar
 
+from checker.access import TokenOperator, export_audit_log
 from checker.audit import Audit, run_backup
 from checker.capacity_changes import CapacityWriter
+from checker.comparisons import InventoryWriter, PrecisionPlanner, compare_trends
 from checker.event_feed import EventConsumer, export_events
 from checker.late_archive_checks import export_late_readings, sample_late_archive
 from checker.orders import OrderWriter
@@ -46,6 +47,10 @@ ACTIVITIES = (
     "retention",
     "deletions",
     "events",
+    "inventories",
+    "precision",
+    "tokens",
+    "disk-backup",
 )
 
 _STATE_KINDS = ("analog", "fault", "running", "presence", "count")
@@ -89,11 +94,12 @@ class Workload:
         self._asked_paths: list[str] = []
         self._scenario_paths: list[str] = []
         self._order_writer: Optional[OrderWriter] = None
+        self._comparison_steps: list[Callable[[Recorder], None]] = []
         self._backup_directory = deployment.directory / "backup"
         # False for a cluster that has yet to be upgraded.
         format_version = self._client.get_json("/v1/node")["format_version"]
         self._is_current = format_version >= 3
-        self._has_late_archive_and_events = format_version >= 5
+        self._has_version_5 = format_version >= 5
 
     def __enter__(self) -> "Workload":
         return self
@@ -142,6 +148,13 @@ class Workload:
         end_time = self._client.get_commit_point()
         client = Client(self._deployment.endpoints)
         export_late_readings(client, self.recorder, self._earliest_time, end_time)
+        for compare_answers in self._comparison_steps:
+            compare_answers(self.recorder)
+        if "plant-edits" not in self._activities:
+            sensors = [x["name"] for x in self.factory.hot_sensors]
+            compare_trends(client, self.recorder, sensors, self._earliest_time)
+        if "tokens" in self._activities:
+            export_audit_log(client, self.recorder)
         if verifies:
             audit.verify_history()
         if self._deployment.plant and not self._sampled_objects:
@@ -152,8 +165,11 @@ class Workload:
             through = self._client.get_commit_point()
             export_events(client, self.recorder, self._earliest_time, through)
         if "backup" in self._activities:
+            run_backup(self._deployment.endpoints, self._backup_directory, check=True)
             audit.query_backup(self._backup_directory, self._asked_paths)
-            shutil.rmtree(self._backup_directory)
+        if "disk-backup" in self._activities:
+            audit.back_up_disks(self._backup_directory)
+            audit.query_backup(self._backup_directory, self._asked_paths)
         if "retention" in self._activities:
             client = self.create_client("retention")
             floor = (self._earliest_time + end_time) // 2
@@ -165,6 +181,15 @@ class Workload:
     def _start_operators(self, workers: Workers) -> None:
         endpoints = self._deployment.endpoints
         fixed_objects = {self._station}
+        if "tokens" in self._activities:
+            operator = TokenOperator(endpoints, self.recorder, self._fork_generator())
+            workers.start_periodic(operator.replace_token, 2)
+            workers.start_periodic(operator.use_token, 0.05)
+        if "precision" in self._activities:
+            generator = self._fork_generator()
+            planner = PrecisionPlanner(Client(endpoints), generator, self._station)
+            workers.start_periodic(planner.submit_scenario, 10)
+            self._comparison_steps.append(planner.compare_results)
         if "orders" in self._activities:
             self._order_writer = OrderWriter(Client(endpoints), self._fork_generator())
             workers.start_periodic(self._order_writer.submit_orders, 0.5)
@@ -178,6 +203,13 @@ class Workload:
             writer = CapacityWriter(Client(endpoints), generator, self._cold_objects)
             workers.start_periodic(writer.change_capacities, 4)
             self._objects += writer.capacities
+        if "inventories" in self._activities:
+            generator = self._fork_generator()
+            candidates = self._cold_objects - set(self._objects)
+            inventory_writer = InventoryWriter(Client(endpoints), generator, candidates)
+            workers.start_periodic(inventory_writer.submit_inventory, 1.5)
+            self._comparison_steps.append(inventory_writer.compare_contents)
+            self._objects += list(inventory_writer.capacities)[:8]
         if "plant-edits" in self._activities:
             sensors = self.factory.hot_sensors[::2]
             sensors = [x for x in sensors if x["object"] not in fixed_objects]
@@ -247,12 +279,13 @@ class Workload:
                     self._asked_paths,
                     self._earliest_time,
                     queries_plant=self._is_current and not self._sampled_objects,
+                    queries_losses=self._has_version_5 and not self._sampled_objects,
                 )
                 delay = self._generator.random() / 10
                 workers.start_periodic(partial(step, reader), 0.1, delay)
         monitor = self.create_client("monitor")
         workers.start_periodic(lambda: monitor.send_request("GET", "/v1/status"), 0.5)
-        if self._has_late_archive_and_events:
+        if self._has_version_5:
             for _ in range(3 if "events" in self._activities else 0):
                 client = Client(self._deployment.endpoints)
                 consumer = EventConsumer(

@@ -29,7 +29,7 @@ def assert_guarantees_hold(directory, faults, *options, checks_lag=False):
     report = run_checker(directory, faults, *options, checks_lag=checks_lag)
     assert report["violations"] == {}
     coverage = report["coverage"]
-    assert set(coverage["faults"]) == set(faults)
+    assert set(coverage["faults"]) - {"disk-backup"} == set(faults)
     assert {"acknowledged", "conflict", "too_late"} <= set(coverage["reading_outcomes"])
     assert coverage["committed_answer_count"] > 0
     assert coverage["what_if_count"] > 0
@@ -38,12 +38,14 @@ def assert_guarantees_hold(directory, faults, *options, checks_lag=False):
 
 
 def test_guarantees_hold_during_plant_edits_and_backups(tmp_path):
-    options = ("--seed=4", "--cluster-options=--segment-duration=2s")
+    options = ("--seed=4", "--cluster-options=--segment-duration=2s --tls")
     options += ("--activities", *ACTIVITIES)
     coverage = assert_guarantees_hold(tmp_path, ["kill", "pause", "wipe"], *options)
     assert coverage["revision_count"] > 1
     assert coverage["followed_event_count"] > 0
     assert coverage["expired_query_count"] > 0
+    assert coverage["comparison_counts"]["N7 precision"] > 0
+    assert coverage["token_statuses"]["204"] > 0
 
 
 def test_guarantees_hold_under_stalls_and_churn(tmp_path):

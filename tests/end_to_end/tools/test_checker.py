@@ -492,3 +492,32 @@ def test_checks_events(tmp_path, exported, followed, checks):
     run["feed_lines"] = create_exchange(31, "followed_events", note, 0)
     run["feed_lines"].response["end"] = 31 * SECOND
     assert list_failed_checks(tmp_path, run, history) == checks
+
+
+@pytest.mark.parametrize("check", ["N6 trends", "N7 precision", "N8 inventories"])
+@pytest.mark.parametrize("actual", [1, 2])
+def test_checks_comparisons(tmp_path, check, actual):
+    run, history = create_valid_run()
+    note = {"subject": "a query", "expected": 1, "actual": actual}
+    run["comparison"] = create_exchange(31, check, note, 0)
+    checks = set() if actual == 1 else {check}
+    assert list_failed_checks(tmp_path, run, history) == checks
+
+
+@pytest.mark.parametrize(
+    "is_revoked, status, what_if_count, checks",
+    [
+        (True, 401, 2, set()),
+        (True, 204, 2, {"N9 revocations", "N9 audit log"}),
+        (False, 204, 2, {"N9 audit log"}),
+        (False, 503, 1, {"N9 audit log"}),
+    ],
+)
+def test_checks_access(tmp_path, is_revoked, status, what_if_count, checks):
+    run, history = create_valid_run()
+    use = {"token": "t", "method": "DELETE", "path": "/v1/sources/a"}
+    use |= {"is_revoked": is_revoked, "status": status}
+    run["use"] = create_exchange(30, "token_use", use, 0)
+    entries = [["admin", "POST", "/v1/scenarios"]] * what_if_count
+    run["log"] = create_exchange(40, "audit_log", entries, 0)
+    assert list_failed_checks(tmp_path, run, history) == checks
