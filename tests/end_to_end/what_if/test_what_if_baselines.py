@@ -73,6 +73,16 @@ def test_later_request_shares_baselines_and_counts_after_from_itself(api):
     check_against_full_runs(api, second)
 
 
+def test_nodes_with_two_baselines_share_both(api):
+    count = 2 * REPLICATION_COUNT
+    first = run_scenario(api, **create_request(api, replications=count))
+    request = create_request(api, 5, replications=count, at=first["request"]["at"])
+    second = run_scenario(api, **request)
+    assert second["execution"]["shared_run_count"] == count
+    assert second["execution"]["differential_run_count"] >= REPLICATION_COUNT
+    check_against_full_runs(api, second)
+
+
 def test_alternatives_share_extended_baselines(api):
     request = create_request(api, extension="10m")
     sweep = request["changes"].pop() | {"parameter": "after", "values": ["1m", "1h"]}
