@@ -202,7 +202,7 @@ absl::StatusOr<PartitionedModel> load_version(const pb::Genesis& genesis,
 absl::Status stream_export(HttpClient& client, std::string_view route,
                            Time from, Time to, const ReadingConsumer& consume) {
   std::string bytes;
-  const absl::Status status = client.stream_body(
+  absl::Status status = client.stream_body(
       fmt::format("{}?from={}&to={}&format=protobuf", route, from, to),
       [&](std::string_view piece) {
         std::string_view rest = bytes += piece;

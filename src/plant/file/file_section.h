@@ -31,7 +31,7 @@ struct FileSection {
 
   // Parts of the file's text.
   std::vector<std::string_view> entries;
-  simdjson::dom::parser parser;
+  simdjson::dom::parser parser{};
 };
 
 // Returns `text` without the entries of its arrays "objects" and "sensors".
