@@ -102,7 +102,7 @@ std::string encode_span(const Segment& merged) {
           snapshot.time, merged.version,
           compress_bytes(pack_snapshot(snapshot).SerializeAsString())}};
   SegmentEncoder encoder(kMaxTime);
-  encoder.set_part_reading_count(kBlockPartReadingCount);
+  encoder.use_long_parts(kBlockPartReadingCount);
   while (encoder.encode_part(span)) count_work_steps(kBlockPartReadingCount);
   return encoder.finish_encoding(span);
 }

@@ -50,6 +50,8 @@ class CompactorTest : public DiskStorageFixture {
 
   void add_entries(Time time) {
     const auto object = static_cast<ObjectIndex>(random() % kPlantSize);
+    for (SensorIndex sensor = 10; sensor < 16; ++sensor)
+      tail.readings.insert({time, sensor, 0, Value::from_boolean(true)});
     tail.readings.insert({time, object % 9, 0,
                           time % 50 == 0 ? Value::from_bad_quality()
                                          : Value::from_number(object)});
@@ -99,6 +101,13 @@ class CompactorTest : public DiskStorageFixture {
       ASSERT_EQ(compute_digest(state.snapshot),
                 compute_digest(expected.snapshot));
       ASSERT_EQ(state.last_readings, expected.last_readings);
+      EncodedSegmentScan scan(*encoded);
+      StateRestorer restorer(time, {.has_reading_digest = true});
+      ASSERT_TRUE(scan.open_segment().ok());
+      while (scan.scan_part(restorer).value()) {
+      }
+      ASSERT_EQ(compute_digest(restorer.take_state().snapshot),
+                compute_digest(expected.snapshot));
     }
     EXPECT_TRUE(std::ranges::equal(
         segments->search_segment(id, original.readings)->readings,

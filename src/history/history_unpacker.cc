@@ -46,7 +46,8 @@ absl::StatusOr<bool> HistoryUnpacker::unpack_entries(Time time,
 
 void HistoryUnpacker::append_state(Time time, Segment& entries) const {
   for (const packed::Object& object : objects_) {
-    entries.changes.push_back({time, object.copy_state()});
+    if (is_selected(object))
+      entries.changes.push_back({time, object.copy_state()});
   }
   std::ranges::copy(pending_events_, std::back_inserter(entries.events));
 }
@@ -147,7 +148,7 @@ void HistoryUnpacker::unpack_entry(Time time, Segment* entries) {
     object.size = size;
   }
   apply_template(object.words, object);
-  if (entries != nullptr) {
+  if (entries != nullptr && is_selected(object)) {
     entries->changes.push_back({time_, object.copy_state()});
   }
 }

@@ -3,6 +3,7 @@
 #include <array>
 #include <cstddef>
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -17,6 +18,10 @@ namespace twinwarp {
 // Decodes a block of a HistoryPacker, in time order. Errors are kDataLoss.
 class HistoryUnpacker {
  public:
+  // If `object` is set, the changes and states of the others are not appended.
+  explicit HistoryUnpacker(std::optional<ObjectIndex> object = std::nullopt)
+      : selected_object_(object) {}
+
   // Must be the first call. `objects` are the states at the start of `block`.
   absl::Status open_block(std::string_view block,
                           std::span<const ObjectState> objects);
@@ -62,6 +67,11 @@ class HistoryUnpacker {
   void unpack_entry(Time time, Segment* entries);
   void apply_template(std::span<packed::Word> words, packed::Object& object);
 
+  bool is_selected(const packed::Object& object) const {
+    return object.index == selected_object_.value_or(object.index);
+  }
+
+  const std::optional<ObjectIndex> selected_object_;
   std::array<Input, packed::kStreamCount> inputs_;
   std::vector<packed::Object> objects_;
   std::vector<Template> templates_;

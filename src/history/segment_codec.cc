@@ -240,6 +240,10 @@ std::string SegmentEncoder::encode_reading_part(const Segment& segment) {
   if (readings.size() < kMinPartReadingCount) return "";
   last_encoded_reading_ = readings.back();
   reading_part_end_times_.push_back(readings.back().time);
+  if (part_reading_count_ > kPartReadingCount) {
+    std::uint64_t& digest = reading_part_digests_.emplace_back();
+    for (const Reading& reading : readings) digest += hash_reading(reading);
+  }
   pb::Segment part;
   *part.mutable_sensor_columns() = pack_sensor_columns(readings);
   return compress_bytes(part.SerializeAsString(), kNoCompressionLevel);
@@ -261,6 +265,8 @@ std::string SegmentEncoder::finish_encoding(const Segment& segment) {
   part.set_preceding_part_count(part_count_);
   part.mutable_reading_part_end_times()->Add(reading_part_end_times_.begin(),
                                              reading_part_end_times_.end());
+  part.mutable_reading_part_digests()->Add(reading_part_digests_.begin(),
+                                           reading_part_digests_.end());
   const Snapshot& snapshot = segment.checkpoint.snapshot;
   if (has_compressed_checkpoint(segment)) {
     part.set_compressed_checkpoint(segment.compressed_checkpoint.bytes);
@@ -391,6 +397,13 @@ absl::StatusOr<bool> EncodedSegmentScan::scan_part(SegmentVisitor& visitor) {
   if (index == 0 && (selection.has_checkpoint || is_packed)) {
     TWINWARP_ASSIGN_OR_RETURN(span.checkpoint, reader.unpack_checkpoint());
     if (selection.has_checkpoint) visitor.visit_checkpoint(span.checkpoint);
+  }
+  for (const auto& digests = reader.get_last_part().reading_part_digests();
+       selection.needs_only_reading_digest &&
+       std::cmp_less(index, digests.size()) &&
+       reader.get_first_reading_time(index + 1) <= selection.to;
+       ++index) {
+    visitor.visit_reading_digest(digests[static_cast<int>(index)]);
   }
   while (reader.is_reading_part(index) &&
          (!selection.has_readings ||

@@ -43,8 +43,9 @@ class SegmentEncoder {
   ReadingRange get_remaining_readings(const Segment& segment) const;
   // For a caller that takes the frames before they reach about `bytes`.
   void limit_reservation(std::size_t bytes) { max_reserved_bytes_ = bytes; }
-  void set_part_reading_count(std::size_t count) {
-    part_reading_count_ = count;
+  // For a block: enlarges the parts of readings, and stores their digests.
+  void use_long_parts(std::size_t reading_count) {
+    part_reading_count_ = reading_count;
   }
   void omit_changes_and_events() { entry_end_time_ = kMinTime; }
   // Stores the changes and events as packed history if EntryCollector supports
@@ -80,6 +81,7 @@ class SegmentEncoder {
   std::size_t part_reading_count_ = kPartReadingCount;
   std::size_t part_count_ = 0;
   std::vector<Time> reading_part_end_times_;
+  std::vector<std::uint64_t> reading_part_digests_;
   std::optional<Reading> last_encoded_reading_;
   // Of the next chunks.
   std::size_t change_index_ = 0;

@@ -42,7 +42,7 @@ absl::StatusOr<bool> PackedHistoryScan::scan_part(const Segment& segment,
                                                   SegmentVisitor& visitor) {
   const SegmentSelection selection = visitor.get_selection();
   if (!unpacker_) {
-    unpacker_ = std::make_unique<HistoryUnpacker>();
+    unpacker_ = std::make_unique<HistoryUnpacker>(selection.object);
     TWINWARP_RETURN_IF_ERROR(unpacker_->open_block(
         segment.packed_history, restore_objects(segment, kMaxTime)));
     const Time time = selection.changes == SegmentSelection::Changes::kAll
@@ -54,10 +54,12 @@ absl::StatusOr<bool> PackedHistoryScan::scan_part(const Segment& segment,
   Segment entries;
   TWINWARP_ASSIGN_OR_RETURN(
       bool has_entries,
-      compacted_time_ ? unpacker_->unpack_entries(*compacted_time_,
-                                                  kScanStepEntryCount, nullptr)
-                      : unpacker_->unpack_entries(
-                            selection.to, kScanStepEntryCount / 4, &entries));
+      compacted_time_
+          ? unpacker_->unpack_entries(*compacted_time_, kScanStepEntryCount,
+                                      nullptr)
+          : unpacker_->unpack_entries(
+                selection.to, kScanStepEntryCount / (selection.object ? 1 : 4),
+                &entries));
   if (compacted_time_ && !has_entries) {
     unpacker_->append_state(*compacted_time_, entries);
     compacted_time_.reset();
@@ -129,11 +131,15 @@ void SegmentCopier::visit_events(std::span<const Event> events) {
 }
 
 StateRestorer::StateRestorer(Time time, const StateSelection& selection)
-    : SegmentVisitor({.to = time,
-                      .has_readings = selection.has_reading_digest ||
-                                      selection.has_last_readings,
-                      .changes = SegmentSelection::Changes::kLastOfEachObject,
-                      .has_events = !selection.object}),
+    : SegmentVisitor(
+          {.to = time,
+           .has_readings =
+               selection.has_reading_digest || selection.has_last_readings,
+           .changes = SegmentSelection::Changes::kLastOfEachObject,
+           .has_events = !selection.object,
+           .object = selection.object,
+           .needs_only_reading_digest =
+               selection.has_reading_digest && !selection.has_last_readings}),
       state_selection_(selection) {}
 
 void StateRestorer::visit_checkpoint(const LpState& checkpoint) {

@@ -33,6 +33,11 @@ struct SegmentSelection {
   Time skipped_time = kMinTime;
   // If set, the readings of other sensors are not needed.
   std::optional<SensorIndex> sensor;
+  // If set, the changes of other objects are not needed.
+  std::optional<ObjectIndex> object;
+  // The sum of the hashes of some readings may replace them. Requires: neither
+  // `from` nor `sensor` is set.
+  bool needs_only_reading_digest = false;
 };
 
 inline SegmentSelection select_readings(
@@ -59,6 +64,7 @@ class SegmentVisitor {
 
   virtual void visit_checkpoint(const LpState& /*checkpoint*/) {}
   virtual void visit_readings(ReadingRange /*readings*/) {}
+  virtual void visit_reading_digest(std::uint64_t /*digest*/) {}
   virtual void visit_changes(std::span<const StateChange> /*changes*/) {}
   virtual void visit_events(std::span<const Event> /*events*/) {}
 
@@ -137,6 +143,9 @@ class StateRestorer : public SegmentVisitor {
 
   void visit_checkpoint(const LpState& checkpoint) override;
   void visit_readings(ReadingRange readings) override;
+  void visit_reading_digest(std::uint64_t digest) override {
+    compacted_.checkpoint.snapshot.reading_digest += digest;
+  }
   void visit_changes(std::span<const StateChange> changes) override;
   void visit_events(std::span<const Event> events) override;
 

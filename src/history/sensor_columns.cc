@@ -191,9 +191,17 @@ pb::SensorColumns pack_sensor_columns(std::span<const Reading> readings) {
   std::vector<Sample> samples;
   samples.reserve(readings.size());
   pb::Readings others;
+  // A few times with nanoseconds would lower the unit of all others.
+  const auto has_fine_time = [](const Reading& reading) {
+    return reading.time % kMillisecond != 0;
+  };
+  const bool omits_fine_times =
+      16 * std::ranges::count_if(readings, has_fine_time) <
+      std::ssize(readings);
   for (const Reading& reading : readings) {
     const Value::Type type = reading.value.get_type();
     if (reading.sequence != 0 || reading.value.is_resent() ||
+        (omits_fine_times && has_fine_time(reading)) ||
         (type != Value::Type::kNumber && type != Value::Type::kBoolean)) {
       append_reading(reading, others);
       continue;

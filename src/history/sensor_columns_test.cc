@@ -113,5 +113,18 @@ TEST(SensorColumnsTest, StreamsOfOtherReadingsGiveAnErrorOrBoundedOutput) {
   EXPECT_GT(error_count, 500);
 }
 
+TEST(SensorColumnsTest, AFewFineTimesDoNotEnlargeTheOthers) {
+  std::vector<Reading> readings;
+  for (Time index = 0; index < 1000; ++index) {
+    readings.push_back({index * index * kMillisecond + (index == 500 ? 1 : 0),
+                        0, 0, Value::from_number(1)});
+  }
+
+  const pb::SensorColumns columns = pack_sensor_columns(readings);
+
+  EXPECT_EQ(columns.time_unit(), kMillisecond);
+  EXPECT_EQ(unpack_sensor_columns(columns, {}).value(), readings);
+}
+
 }  // namespace
 }  // namespace twinwarp

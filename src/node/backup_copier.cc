@@ -17,6 +17,8 @@ namespace {
 constexpr int kConnectionCount = 4;
 // Keeps the duration of a run independent of the backup's size.
 constexpr std::uintmax_t kMaxVerifiedBytes = std::uintmax_t{1} << 30;
+constexpr std::size_t kMaxPendingWriteCount = 32;
+constexpr std::size_t kMaxPendingWriteBytes = 16 << 20;
 constexpr std::uint32_t kFirstFormatWithSpans = 4;
 // The number of segments of each LP between two updates of the manifest.
 constexpr int kSegmentsPerStep = 20;
@@ -89,8 +91,8 @@ absl::Status BackupCopier::copy_history(Time time, Time last_time,
 }
 
 absl::Status BackupCopier::copy_step(BackupInterval interval, Time end_time) {
-  // A step that failed may have left one.
-  TWINWARP_RETURN_IF_ERROR(finish_write());
+  // A step that failed may have left some.
+  TWINWARP_RETURN_IF_ERROR(finish_writes());
   // No entry of a new interval may depend on a span in an earlier file.
   if (interval.first_time == interval.last_time) ranges_.clear();
   const auto [first_index, last_index] =
@@ -102,7 +104,7 @@ absl::Status BackupCopier::copy_step(BackupInterval interval, Time end_time) {
           update_file(id, {interval.first_time, end_time}, interval.last_time));
     }
   }
-  return finish_write();
+  return finish_writes();
 }
 
 absl::Status BackupCopier::repair_files(BackupArchive& archive) {
@@ -147,7 +149,7 @@ absl::Status BackupCopier::repair_files(BackupArchive& archive) {
             archive.get_file_path(id).string())));
       }
     }
-    TWINWARP_RETURN_IF_ERROR(finish_write());
+    TWINWARP_RETURN_IF_ERROR(finish_writes());
   }
   if (verified_bytes < kMaxVerifiedBytes) archive.next_verified_index = 0;
   return loss;
@@ -186,11 +188,15 @@ absl::Status BackupCopier::update_file(SegmentId first, BackupInterval interval,
   if (!has_changed) return absl::OkStatus();
   changed_index_ = first.index;
   TWINWARP_RETURN_IF_ERROR(fetch_entries(missing_lps, *file));
-  TWINWARP_RETURN_IF_ERROR(finish_write());
-  pending_write_ =
+  if (pending_writes_.size() == kMaxPendingWriteCount ||
+      pending_bytes_ > kMaxPendingWriteBytes) {
+    TWINWARP_RETURN_IF_ERROR(finish_writes());
+  }
+  pending_bytes_ += file->ByteSizeLong();
+  pending_writes_.push_back(
       std::async(std::launch::async, [this, first, file = *std::move(file)] {
         return cluster_.write_segments(first, file);
-      });
+      }));
   return absl::OkStatus();
 }
 
@@ -235,8 +241,12 @@ absl::Status BackupCopier::fetch_entries(const std::vector<LpIndex>& lps,
   return absl::OkStatus();
 }
 
-absl::Status BackupCopier::finish_write() {
-  return pending_write_.valid() ? pending_write_.get() : absl::OkStatus();
+absl::Status BackupCopier::finish_writes() {
+  pending_bytes_ = 0;
+  absl::Status status;
+  for (auto& write : std::exchange(pending_writes_, {}))
+    status.Update(write.get());
+  return status;
 }
 
 }  // namespace twinwarp

@@ -74,7 +74,7 @@ class BackupCopier {
   bool accept_entry(SegmentId id, const pb::BackupFile::Entry& entry);
   absl::Status fetch_entries(const std::vector<LpIndex>& lps,
                              pb::BackupFile& file);
-  absl::Status finish_write();
+  absl::Status finish_writes();
 
   const BackupArchive cluster_;
   const SegmentLayout layout_;
@@ -82,8 +82,9 @@ class BackupCopier {
   std::map<LpIndex, EntryRange> ranges_;
   // Of the file that was changed last.
   std::optional<SegmentIndex> changed_index_;
-  // A file is written while the next one is fetched.
-  std::future<absl::Status> pending_write_;
+  // Files are written while the next one is fetched, and share their syncs.
+  std::vector<std::future<absl::Status>> pending_writes_;
+  std::size_t pending_bytes_ = 0;
 };
 
 }  // namespace twinwarp

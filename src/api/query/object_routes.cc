@@ -126,10 +126,12 @@ struct ChangeHeader {
 class ChangeMapper : public SegmentMapper, private SegmentVisitor {
  public:
   ChangeMapper(const pb::Genesis& genesis, const MapArguments& arguments)
-      : SegmentVisitor({.to = arguments.to,
-                        .has_readings = false,
-                        .has_events = false,
-                        .compacted_time = arguments.from}),
+      : SegmentVisitor(
+            {.to = arguments.to,
+             .has_readings = false,
+             .has_events = false,
+             .compacted_time = arguments.from,
+             .object = decode_record<ObjectIndex>(arguments.argument)}),
         object_(decode_record<ObjectIndex>(arguments.argument)),
         max_bytes_(static_cast<std::size_t>(std::min(
             kMaxSegmentChangeBytes, arguments.share * kMaxWindowChangeBytes))),
@@ -254,17 +256,23 @@ struct HistoryReader : std::enable_shared_from_this<HistoryReader> {
     return reserve_read_memory(context, responder, bytes, reservation);
   }
 
+  std::string format_state(std::string_view state) const {
+    if (!lists_status_only)
+      return serialize_json(plant->describe_state(object, state));
+    const bool is_removed = plant->get_definition().objects[object].type ==
+                            plant::ObjectType::kRemoved;
+    return fmt::format(R"({{"status":"{}"}})",
+                       is_removed ? "removed" : plant->get_status_name(state));
+  }
+
   // Returns whether a limit has been reached.
   bool add_states(const std::vector<std::string>& segments) {
     for (std::string_view bytes : segments) {
       const auto complete_time = consume_record<Time>(bytes);
       while (!bytes.empty()) {
         const auto header = consume_record<ChangeHeader>(bytes);
-        json state =
-            plant->describe_state(object, bytes.substr(0, header.state_size));
+        std::string text = format_state(bytes.substr(0, header.state_size));
         bytes.remove_prefix(header.state_size);
-        if (lists_status_only) state = {{"status", state["status"]}};
-        std::string text = serialize_json(state);
         if (text == last_state) continue;
         // An edit may have added the object after the requested `from`.
         if (state_count == 0) interval.from = header.time;

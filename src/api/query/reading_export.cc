@@ -16,9 +16,9 @@
 namespace twinwarp {
 namespace {
 
-// A chunk so has about 128 KiB.
-constexpr std::size_t kJsonChunkReadingCount = 1024;
-constexpr std::size_t kProtobufChunkReadingCount = 8192;
+// A chunk so has about 256 KiB.
+constexpr std::size_t kJsonChunkReadingCount = 2048;
+constexpr std::size_t kProtobufChunkReadingCount = 16'384;
 // An estimate for encrypting and sending one KiB.
 constexpr Duration kKibibyteTransferDuration = 8 * kMicrosecond;
 // The lowest level with entropy coding, which digits need.
@@ -33,17 +33,32 @@ std::string format_lines(const plant::PlantDefinition& plant,
   constexpr std::size_t kTypicalLineBytes = 128;
   std::string lines;
   lines.reserve(readings.size() * kTypicalLineBytes);
+  // In a loop of their own, the cache misses of the names overlap.
+  std::vector<std::string_view> names(readings.size());
+  const std::uint32_t revision = plant.find_revision(readings.front().time);
+  for (std::size_t index = 0; index < readings.size(); ++index) {
+    if (readings[index].sensor < plant.sensors.size() &&
+        revision == plant.revision) {
+      names[index] = plant.sensor_names.get_name(readings[index].sensor);
+      __builtin_prefetch(names[index].data());
+    }
+  }
   for (const Reading& reading : readings) {
     if (!selection.matches_names(plant, reading)) continue;
     lines += R"({"sensor":)";
-    append_json_string(
-        lines, plant::get_sensor_name(plant, reading.sensor, reading.time));
+    if (const auto name = names[&reading - readings.data()]; !name.empty()) {
+      append_json_string(lines, name);
+    } else {
+      append_json_string(
+          lines, plant::get_sensor_name(plant, reading.sensor, reading.time));
+    }
     lines += R"(,"time":")";
     lines += format_time(reading.time);
     lines += R"(","value":)";
     append_value_json(lines, reading.value);
-    lines += R"(,"sequence":)";
-    lines += fmt::format_int(reading.sequence).c_str();
+    lines += std::string_view(R"(,"sequence":)");
+    const fmt::format_int sequence(reading.sequence);
+    lines.append(sequence.data(), sequence.size());
     if (reading.value.is_resent()) {
       lines += fmt::format(R"(,"original_time":"{}")",
                            format_time(reading.get_original_time()));

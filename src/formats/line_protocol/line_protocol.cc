@@ -20,14 +20,16 @@ class LineParser {
   explicit LineParser(std::string_view text) : rest_(text) {}
 
   absl::StatusOr<InfluxPoint> parse_point() {
-    InfluxPoint point{.series = {.measurement = read_token(", ")}};
+    InfluxPoint point{
+        .series = {.measurement = read_token(/*ends_at_equals_sign=*/false)}};
     if (point.series.measurement.empty()) return create_error("a measurement");
     while (skip_character(',')) {
-      std::string key = read_token(",= ");
+      std::string key = read_token(/*ends_at_equals_sign=*/true);
       if (key.empty() || !skip_character('=')) {
         return create_error("a tag such as key=value");
       }
-      point.series.tags.emplace_back(std::move(key), read_token(",= "));
+      point.series.tags.emplace_back(std::move(key),
+                                     read_token(/*ends_at_equals_sign=*/true));
     }
     std::ranges::sort(point.series.tags);
     if (!skip_spaces()) return create_error("a space and fields");
@@ -49,32 +51,40 @@ class LineParser {
  private:
   absl::Status parse_fields(InfluxPoint& point) {
     do {
-      std::string key = read_token(",= ");
+      std::string key = read_token(/*ends_at_equals_sign=*/true);
       if (key.empty() || !skip_character('=')) {
         return create_error("a field such as key=1.5");
       }
       const bool is_string = skip_character('"');
-      TWINWARP_ASSIGN_OR_RETURN(std::string text,
-                                is_string ? read_string() : read_token(", "));
+      TWINWARP_ASSIGN_OR_RETURN(
+          std::string text, is_string
+                                ? read_string()
+                                : read_token(/*ends_at_equals_sign=*/false));
       point.fields.push_back({std::move(key), std::move(text), is_string});
     } while (skip_character(','));
     return absl::OkStatus();
   }
 
-  // Reads up to one of `delimiters` that no backslash escapes.
-  std::string read_token(std::string_view delimiters) {
-    const auto is_delimiter = [&](char character) {
-      return std::ranges::count(delimiters, character) > 0;
+  // Reads up to a comma, a space or, if `ends_at_equals_sign`, an equals sign
+  // that no backslash escapes.
+  std::string read_token(bool ends_at_equals_sign) {
+    const auto is_delimiter = [=](char character) {
+      return character == ',' || character == ' ' ||
+             (character == '=' && ends_at_equals_sign);
     };
     std::string token;
-    while (!is_at_line_end() && !is_delimiter(rest_[0])) {
-      if (rest_[0] == '\\' && rest_.size() > 1 && is_delimiter(rest_[1])) {
-        rest_.remove_prefix(1);
-      }
+    while (true) {
+      const auto end = std::ranges::find_if(rest_, [&](char character) {
+        return is_delimiter(character) || character == '\\' ||
+               character == '\n' || character == '\r';
+      });
+      token.append(rest_.data(), end - rest_.begin());
+      rest_.remove_prefix(end - rest_.begin());
+      if (!rest_.starts_with('\\')) return token;
+      if (rest_.size() > 1 && is_delimiter(rest_[1])) rest_.remove_prefix(1);
       token += rest_[0];
       rest_.remove_prefix(1);
     }
-    return token;
   }
 
   absl::StatusOr<std::string> read_string() {

@@ -29,6 +29,8 @@ constexpr std::size_t kMaxKeptNameCount = 256;
 constexpr std::size_t kMaxFullMessageCount = 10'000;
 constexpr std::size_t kMaxTruncatedMessageBytes = 100;
 
+constexpr std::size_t kMaxReservedPointCount = 10'000;
+
 constexpr auto kTrueLiterals =
     std::to_array<std::string_view>({"t", "T", "true", "True", "TRUE"});
 constexpr auto kFalseLiterals =
@@ -168,7 +170,8 @@ class PointDecoder {
   void classify_field(const Field& field, SeriesName name) {
     const std::string_view text = get_plain_text(field);
     if (options_.find_declared_role(field.key) != FieldRole::kNone ||
-        !builder_.get_resolver().is_known_series(name)) {
+        (field.key != "value" &&
+         !builder_.get_resolver().is_known_series(name))) {
       if (consume_metadata(field.key, text)) return;
       // Telegraf's OPC UA inputs add this field on request.
       if (field.key == "DataType") {
@@ -283,7 +286,9 @@ absl::StatusOr<DecodedLines> decode_line_protocol(
   builder.set_assigns_sequences(false);
   ReadingBatch& batch = builder.get_batch();
   std::optional<Time> heartbeat_time;
-  LastPoints last_points;
+  // Most requests have one line for each sensor.
+  LastPoints last_points(std::min<std::size_t>(std::ranges::count(text, '\n'),
+                                               kMaxReservedPointCount));
   for (std::uint32_t index = 0; !text.empty(); ++index) {
     builder.set_index(index);
     auto line = consume_point(text);

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <initializer_list>
 #include <string_view>
+#include <utility>
 
 #include "plant/definition/sensors.h"
 
@@ -37,12 +38,14 @@ std::string_view find_context_value(const ContextFields& fields,
 void ContextMonitor::record_context(const plant::PlantDefinition& plant,
                                     SensorIndex sensor,
                                     const ContextFields& fields) {
-  const ContextFields current = truncate_fields(fields);
   const std::scoped_lock lock(mutex_);
-  const ContextFields& first =
-      first_fields_.try_emplace(sensor, current).first->second;
+  const auto [entry, is_new] = first_fields_.try_emplace(sensor);
+  ContextFields& first = entry->second;
+  if (first == fields) return;
+  const ContextFields current = truncate_fields(fields);
+  if (is_new) first = current;
   if (first == current) return;
-  for (const ContextFields* const side : {&first, &current}) {
+  for (const ContextFields* const side : {&std::as_const(first), &current}) {
     for (const auto& [name, value] : *side) {
       const std::string_view first_value = find_context_value(first, name);
       const std::string_view current_value = find_context_value(current, name);
