@@ -19,3 +19,10 @@ Each run stores 32 bytes for each order. 100,000 planned orders in 3,200 runs wo
 
 The known answer is 0.542 for the tenth body of an exponential 60 s station within 600 s. The first version of the test measured 0.422 in 1,000 replications, which is the 0.417 of the eleventh:
 in a new plant, the first body precedes the orders of its instant.
+
+| 400 orders of one source, 8 h, sequential; CPU seconds of two runs on a busy machine | Without `due` | With it |
+|---|---|---|
+| Car plant, 30 replications | 1.66, 1.71 | 2.18, 2.11 |
+| Reference plant, one run | 13.4, 13.5 | 16.9, 16.5 |
+
+That is more than the log can explain. The likely cause is that the source's requests have no delay, so the tiled engine keeps it in one group with its exits for the whole run. It was not profiled.

@@ -16,3 +16,27 @@ Group screening drops a group whose joint change gains nothing. In a balanced li
 Successive halving needs no such assumption. The finalists are reported only from fresh seeds, since the replications that selected them overstate their gain.
 
 A search bisects with one value and no baseline in each stage: 7 stages for 120 values. Three values in each stage would halve the stages, but a comparison needs a baseline, which doubles the runs.
+
+## Against brute force
+
+The car plant without sensors and its calendar, 24 h from its start, `cycle_time` times 0.9 at 124 stations, on one node. Brute force has 30 replications of each, in comparisons of three.
+
+| | CPU seconds | The first three, with their gains in jobs |
+|---|---|---|
+| Brute force | 193 | framing-5 4.2 +/- 2.9, wax-2 2.2 +/- 1.4, polish-2 1.6 +/- 1.4; then respot-a-5 1.6 and booth-c-1 1.2 |
+| Study, seed 1 | 34.8 | booth-c-1 1.5, wax-2 1.4, framing-5 1.3 |
+| Seed 1000 | 35.2 | framing-5 1.7, booth-c-1 1.4, respot-b-7 1.0 |
+| Seed 2000 | 34.9 | respot-a-5 1.9, booth-c-1 1.1, respot-b-7 1.0 |
+
+A study takes 18% of the CPU time, and each winner is among the first five of brute force. The rankings do not agree beyond that, and seed 2000 drops framing-5. No station of this balanced
+plant gains much more than the noise of 30 replications, so brute force does not separate its first five either.
+
+## The reference plant
+
+One node, 1 h, 5 replications, one run of each; the node's peak memory was 573 MiB.
+
+| Study | Runs, of which differential | CPU seconds |
+|---|---|---|
+| Sensitivity of the stations of one line | 90, 79 | 77 |
+| The longest stop of one station | 35, 25 | 47 |
+| Sensitivity of a hall of 342 stations | | Not finished after 300 s of wall-clock |

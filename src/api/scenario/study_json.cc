@@ -46,7 +46,7 @@ constexpr auto kSearchParameters = std::to_array<SearchParameter>({
 
 absl::Status check_study_change(const plant::PlantDefinition& plant,
                                 std::string_view field, const json& change) {
-  const absl::Status status =
+  absl::Status status =
       plant::convert_changes(plant, json::array({change}), 0).status();
   if (status.ok()) return status;
   const std::string message(status.message());
@@ -112,6 +112,7 @@ absl::Status parse_search(const plant::PlantDefinition& plant,
       &SearchParameter::name);
   if (parameter == kSearchParameters.end()) {
     std::vector<std::string_view> names;
+    names.reserve(kSearchParameters.size());
     for (const SearchParameter& entry : kSearchParameters)
       names.push_back(entry.name);
     fields.refuse_field("parameter",

@@ -13,6 +13,7 @@ from support.what_if_support import run_scenario, submit_scenario, wait_for_scen
 from twinwarp import ApiError, Client
 
 SHORTER_CYCLE = {"parameter": "cycle_time", "value": "*0.9"}
+LONG_RUNS = {"horizon": "168h", "sample_interval": "2h"}
 # The shift begins in 3 to 4 hours, so no earlier one overlaps the test.
 SHIFT_START = datetime.now(timezone.utc) + timedelta(hours=4)
 SHIFT = {
@@ -112,6 +113,11 @@ def test_sensitivity_finds_the_bottleneck_through_a_failover(start_cluster):
     assert second["gain"]["mean"] <= 1
     assert [x["replication_count"] for x in others] == [3] * 3 + [8] * 5 + [2] * 30
     assert scenario["request"]["sensitivity"] == SHORTER_CYCLE
+    table = api.send_request("GET", f"/v1/scenarios/{scenario['id']}/csv").body
+    assert b',"s33",\r\n' in table
+    path = submit_scenario(api, **scenario["request"] | LONG_RUNS)
+    cancelled = api.send_request("DELETE", path).json
+    assert (cancelled["status"], cancelled["result"]) == ("cancelled", None)
 
     # Each gain excludes that of the request's own change.
     options = ("--url", cluster.url, "--horizon", "10h", "--replications", 1)
