@@ -46,6 +46,9 @@ The first took 5.6 s instead of 1.1 s on four threads of a shared machine (one r
 The scheduler replaces a complete, unsettled job by one with twice the time after the changes. Continuing would need the end states of
 up to 3,400 runs. The verdict depends only on the runs, so every scheduler takes the same steps. Until a repetition is complete, readers get the previous result.
 
+Since the time doubles, continuing would save less than half. The last repetition is the cost: 168 h of the reference plant are 21 shifts. So repetitions end at 3 million
+object-hours, and the result stays unsettled. A late stop of that plant then simulates at most 27 + 47 h instead of 27 + 47 + 87 + 168. The two that we tried, of a station and of an area, settled at 27 h.
+
 A single what-if with an early stop gets no extension, as before, and so has no overall figure. The requests of a shift change keep their cost that way.
 An explicit `extension` first kept `overall` and `rank`, because programs read them. But those programs then got the wrong rank
 that this rule was made against, so both are now null there too.

@@ -29,8 +29,18 @@ Seconds at p50/p95; the median of 40 seeds. It has neither the forecast nor reco
 
 The load is thus near the capacity of wide runs: half the speed triples the wait.
 
+## Overload on the large plant
+
+With 750,000 objects on 160 machines, one what-if took 28 s on 49 workers, and one arrived every 3 s: over three times the capacity. Equal shares then ran over 35 at once, on a few
+nodes each, and none ended in five minutes. All loaded their own forks at once, which outlasted the stall timeout of 15 s, and each of over 400 restarts loaded one again.
+
+The timeout now grows with the plant, by 15 s for 60,000 objects. A single run waits for enough idle nodes to end within a minute, or within twice its least time.
+Runs of a shift of the reference plant meet that on one node, so nothing changes for them. Neither rule was measured on many machines when this was written.
+
 ## Not chosen
 
 - Avoiding demoted nodes needs no query, but leaves 16 to 79% of the time stalled, since most stalls are shorter than a demotion's.
 - Letting a run take fewer than half of its share when the other idle nodes stall changed no figure by over 0.2 s.
+- A restarted process reports no stalls, so it is a first choice. We lowered the availability of a node that failed a run. A run that itself kills its nodes then went
+  through all of them, the coordinator too, and escaped the backoff for repeated losses of one node.
 - Keeping the role on the control node that was coordinator least recently would move it at every change if coordinators rotate.

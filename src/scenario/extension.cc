@@ -13,6 +13,8 @@ namespace {
 
 // The check period then starts one lead time after the changes.
 constexpr int kInitialLeadTimeCount = 4;
+// Of one run of a repetition: 50 h of the reference plant, or 40 s of CPU time.
+constexpr Duration kMaxRepeatedObjectHours = 3'000'000;
 
 // Each is kMinTime without such a change.
 struct ChangeEnds {
@@ -111,14 +113,19 @@ void extend_horizon(const plant::PlantDefinition& definition,
 }
 
 std::optional<pb::ScenarioRequest> lengthen_extension(
-    pb::ScenarioRequest request) {
+    pb::ScenarioRequest request, std::size_t object_count) {
   if (!request.settling().is_extensible() || request.horizon() >= kMaxHorizon)
     return std::nullopt;
   pb::SettlingPlan& plan = *request.mutable_settling();
+  const bool has_min_horizon = request.horizon() >= plan.min_extended_horizon();
   plan.set_repetition_count(plan.repetition_count() + 1);
   raise_horizon(std::max(2 * request.horizon() - plan.change_duration(),
                          plan.min_extended_horizon()),
                 request);
+  if (has_min_horizon &&
+      request.horizon() / kHour * static_cast<Duration>(object_count) >
+          kMaxRepeatedObjectHours)
+    return std::nullopt;
   return request;
 }
 

@@ -17,8 +17,9 @@ void extend_horizon(const plant::PlantDefinition& definition,
                     pb::ScenarioRequest& request);
 
 // Returns `request` with at least twice the time after its changes, up to
-// kMaxHorizon. Returns nothing if it is not extensible, or has that horizon.
+// kMaxHorizon. Returns nothing if it is not extensible, has that horizon, or
+// would take too long for a plant of `object_count` objects.
 std::optional<pb::ScenarioRequest> lengthen_extension(
-    pb::ScenarioRequest request);
+    pb::ScenarioRequest request, std::size_t object_count);
 
 }  // namespace twinwarp

@@ -30,12 +30,14 @@ bool has_other_users(const BaselineReference& entry) {
 
 }  // namespace
 
+double estimate_event_count(const ScenarioContext& context, Duration horizon) {
+  return static_cast<double>(context.definition->objects.size()) *
+         static_cast<double>(horizon) / kObjectEventInterval;
+}
+
 Duration estimate_run_duration(const ScenarioContext& context, Duration horizon,
                                std::size_t worker_count) {
-  const double event_count =
-      static_cast<double>(context.definition->objects.size()) *
-      static_cast<double>(horizon) / kObjectEventInterval;
-  return static_cast<Duration>(event_count *
+  return static_cast<Duration>(estimate_event_count(context, horizon) *
                                context.run_costs.estimate_event_duration(
                                    std::vector<double>(worker_count, 1)));
 }

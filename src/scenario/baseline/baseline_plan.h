@@ -17,6 +17,8 @@ enum class BaselineMode : std::uint8_t {
   kRecorded
 };
 
+double estimate_event_count(const ScenarioContext& context, Duration horizon);
+
 // Returns the expected duration of one full run on nodes of average speed.
 Duration estimate_run_duration(const ScenarioContext& context, Duration horizon,
                                std::size_t worker_count = 1);

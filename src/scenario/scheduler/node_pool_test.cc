@@ -135,6 +135,17 @@ TEST_F(NodePoolTest, SkipsNodesThatStall) {
       testing::AllOf(SizeIs(testing::Ge(30)), testing::Each(testing::Lt(60))));
 }
 
+TEST_F(NodePoolTest, FindsTheFewestWorkersThatMeetADuration) {
+  create_pool(64, 60'000);
+  record_run(64, 10 * kSecond, 10 * kSecond);
+  const auto find_count = [&](Duration duration) {
+    return costs_->find_min_worker_count(2, 64, kRunEventCount, duration);
+  };
+  EXPECT_EQ(find_count(kHour), 2);
+  EXPECT_EQ(find_count(41 * kSecond), 16);
+  EXPECT_EQ(find_count(kSecond), 64);
+}
+
 TEST_F(NodePoolTest, StallsDoNotRaiseTheCostOfAWorkerCount) {
   NodePool pool = create_pool(64, 60'000);
   costs_->set_availability(0, 0.1);

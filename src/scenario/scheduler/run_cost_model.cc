@@ -186,6 +186,19 @@ double RunCostModel::get_availability(NodeIndex node) const {
   return entry == availabilities_.end() ? 1 : entry->second;
 }
 
+std::size_t RunCostModel::find_min_worker_count(std::size_t minimum,
+                                                std::size_t maximum,
+                                                double event_count,
+                                                Duration duration) const {
+  std::vector<double> slowdowns(minimum, 1);
+  while (slowdowns.size() < maximum &&
+         event_count * estimate_event_duration(slowdowns) >
+             static_cast<double>(duration)) {
+    slowdowns.push_back(1);
+  }
+  return slowdowns.size();
+}
+
 Time RunCostModel::get_measurement_time(std::size_t worker_count) const {
   const auto entry = measurements_.find(std::lround(std::log2(worker_count)));
   return entry == measurements_.end() ? kMinTime : entry->second.time;

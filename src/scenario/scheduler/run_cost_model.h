@@ -57,6 +57,12 @@ class RunCostModel {
     availabilities_[node] = availability;
   }
 
+  // Returns the fewest workers, from `minimum` on, with which a run of
+  // `event_count` events takes at most `duration`, or `maximum`.
+  std::size_t find_min_worker_count(std::size_t minimum, std::size_t maximum,
+                                    double event_count,
+                                    Duration duration) const;
+
   // Sets the nodes of `specification`, and divides the LPs among them by their
   // measured costs and speeds.
   void assign_workers(const std::vector<NodeIndex>& nodes, Time now,

@@ -16,8 +16,10 @@
 namespace twinwarp {
 namespace {
 
-// Doubles with each failed attempt, because a starved run is slow but correct.
-constexpr Duration kInitialStallTimeout = 15 * kSecond;
+// The timeout covers the loading of the fork. It doubles with each failed
+// attempt, because a starved run is slow but correct.
+constexpr Duration kMinStallTimeout = 15 * kSecond;
+constexpr Duration kStallTimeoutPerObject = 250 * kMicrosecond;
 constexpr Duration kMaxStallTimeout = 4 * kMinute;
 constexpr Duration kRetryDelay = 100 * kMillisecond;
 // A run that has lost one node this many times may be the cause, so its delay
@@ -58,7 +60,9 @@ ScenarioJob::ScenarioJob(ScenarioContext& context, BaselineDirectory& baselines,
       baseline_plan_(baselines, request, baseline_mode,
                      estimate_run_duration(context, request.horizon())),
       start_time_(context.get_monotonic_time()),
-      stall_timeout_(kInitialStallTimeout),
+      stall_timeout_(std::clamp<Duration>(
+          kStallTimeoutPerObject * std::ssize(context.definition->objects),
+          kMinStallTimeout, kMaxStallTimeout)),
       needed_run_end_(count_initial_replications(request) *
                       count_runs_per_replication(request)) {
   for (std::uint32_t index = 0; index < count_runs(request); ++index) {
@@ -463,6 +467,13 @@ std::size_t ScenarioJob::count_busy_workers() const {
   return count;
 }
 
+Duration ScenarioJob::get_max_run_age() const {
+  Duration age = 0;
+  for (const auto& [index, attempts] : runs_)
+    age = std::max(age, attempts.get_run().get_age());
+  return age;
+}
+
 std::size_t ScenarioJob::count_aggregated_replications() const {
   const std::size_t ordered_count =
       aggregated_run_count_ / count_runs_per_replication(get_request());
@@ -650,19 +661,21 @@ void ScenarioJob::aggregate_replications(
          *update = collector->add_replications(definition, replications,
                                                saves_progress);
        },
-       lifetime_.guard_callback([this, update, now] {
-         const Time end_time = context_.get_monotonic_time();
-         spdlog::debug("aggregated: id={} total_ms={} result_bytes={}",
-                       get_request().id(), (end_time - now) / kMillisecond,
-                       update->record.ByteSizeLong());
-         next_aggregation_time_ =
-             end_time + std::min(kAggregationPauseFactor * (end_time - now),
-                                 kMaxAggregationPause);
-         complete_aggregation(*update);
-       })});
+       lifetime_.guard_callback(
+           [this, update, now, object_count = definition->objects.size()] {
+             const Time end_time = context_.get_monotonic_time();
+             spdlog::debug("aggregated: id={} total_ms={} result_bytes={}",
+                           get_request().id(), (end_time - now) / kMillisecond,
+                           update->record.ByteSizeLong());
+             next_aggregation_time_ =
+                 end_time + std::min(kAggregationPauseFactor * (end_time - now),
+                                     kMaxAggregationPause);
+             complete_aggregation(*update, object_count);
+           })});
 }
 
-void ScenarioJob::complete_aggregation(ResultCollector::Update& update) {
+void ScenarioJob::complete_aggregation(ResultCollector::Update& update,
+                                       std::size_t object_count) {
   is_aggregating_ = false;
   context_.is_dispatch_due = true;
   for (const pb::RunProfile& profile : update.profiles) {
@@ -689,7 +702,7 @@ void ScenarioJob::complete_aggregation(ResultCollector::Update& update) {
       record_.mutable_request()->mutable_settling()->clear_is_extensible();
     repetition_ = is_screening(get_request())
                       ? advance_study(get_request(), result_)
-                      : lengthen_extension(get_request());
+                      : lengthen_extension(get_request(), object_count);
     if (!repetition_) finish_job(pb::ScenarioRecord::DONE);
   } else if (update.saved_record) {
     is_progress_requested_ = false;

@@ -90,6 +90,8 @@ class ScenarioJob {
   // See RunProducer.
   void add_runs_to_pool(NodePool& pool, pb::RunPriority priority) const;
   std::size_t count_busy_workers() const;
+  // 0 without a run in progress.
+  Duration get_max_run_age() const;
   // Whether the next run belongs to the first replication.
   bool is_first_replication_next() const;
   std::size_t count_incomplete_runs() const {
@@ -139,7 +141,8 @@ class ScenarioJob {
   void submit_aggregation();
   void aggregate_replications(const SharedDefinition& definition,
                               ResultCollector::Replications replications);
-  void complete_aggregation(ResultCollector::Update& update);
+  void complete_aggregation(ResultCollector::Update& update,
+                            std::size_t object_count);
   void update_progress();
   // Returns whether the permanently failed run gets another attempt.
   bool raise_worker_count(std::uint32_t run_index,

@@ -15,6 +15,13 @@ namespace {
 constexpr std::size_t kMaxStartsPerTick = 8;
 // Beyond the budget for results, for planners that have none in memory.
 constexpr std::size_t kFirstResultReserveBytes = std::size_t{48} << 20;
+// Sharing the cluster may lengthen a run to the greater of this duration and
+// this multiple of its least. Further runs wait, which loses no throughput and
+// ends the first ones sooner. See journal/what-if-stalls.md.
+constexpr Duration kMaxSharedRunDuration = kMinute;
+constexpr Duration kMaxSharingSlowdown = 2;
+// They do not wait for a run that is this many times as old as that limit.
+constexpr Duration kMaxAwaitedAgeFactor = 3;
 
 // Returns the number of workers for the next run of `job`, which may use
 // `thread_count` threads in all. The first replication also gets the threads
@@ -212,6 +219,27 @@ std::size_t ScenarioQueue::count_preemptible_threads(
                                   planner.scenario_count);
 }
 
+ScenarioQueue::Reservation ScenarioQueue::choose_reservation(
+    const ScenarioJob& job, WorkerRange range) const {
+  if (job.is_replicated()) return {};
+  const Duration horizon = job.get_request().horizon();
+  const Duration max_duration =
+      std::max(kMaxSharedRunDuration,
+               kMaxSharingSlowdown *
+                   estimate_run_duration(context_, horizon, range.maximum));
+  const std::size_t count = context_.run_costs.find_min_worker_count(
+      range.minimum, range.maximum, estimate_event_count(context_, horizon),
+      max_duration);
+  std::optional<Duration> max_age;
+  for (const auto& [id, entry] : entries_) {
+    if (!entry.job->is_replicated() && entry.job->count_busy_workers() > 0)
+      max_age = std::max(max_age.value_or(0), entry.job->get_max_run_age());
+  }
+  return {.worker_count = count,
+          .is_awaited = count > range.minimum && max_age &&
+                        *max_age < kMaxAwaitedAgeFactor * max_duration};
+}
+
 ScenarioJob::StartOutcome ScenarioQueue::start_next_run(
     ScenarioJob& job, const PlannerLoads& planners, NodePool& pool,
     bool has_spare_nodes) {
@@ -221,6 +249,9 @@ ScenarioJob::StartOutcome ScenarioQueue::start_next_run(
       count_preemptible_threads(job, planners, pool.count_threads());
   Outcome outcome = job.start_planned_run(pool, has_spare_nodes);
   if (outcome == Outcome::kStarted) return outcome;
+  if (outcome == Outcome::kNeedsNodes && !job.is_replicated() &&
+      job.get_request().horizon() >= min_waiting_horizon_)
+    return Outcome::kWaiting;
   std::optional<NodePool> foreground_pool;
   if (preemptible_count > 0) {
     foreground_pool.emplace(
@@ -243,9 +274,19 @@ ScenarioJob::StartOutcome ScenarioQueue::start_next_run(
       std::max(preemptible_count,
                pool.count_threads() / planners.size() / planner.scenario_count);
   NodePool& candidates = foreground_pool ? *foreground_pool : pool;
-  const std::size_t worker_count = compute_fair_worker_count(job, thread_count);
+  const Reservation reservation = choose_reservation(job, *range);
+  const std::size_t worker_count = std::max(
+      compute_fair_worker_count(job, thread_count), reservation.worker_count);
   std::vector<NodeIndex> nodes =
-      candidates.allocate_nodes(*range, worker_count, sharing);
+      reservation.is_awaited
+          ? candidates.allocate_nodes(
+                {reservation.worker_count, range->maximum}, worker_count,
+                Sharing::kNever)
+          : candidates.allocate_nodes(*range, worker_count, sharing);
+  if (nodes.empty() && reservation.is_awaited) {
+    min_waiting_horizon_ = job.get_request().horizon();
+    return Outcome::kWaiting;
+  }
   // A planner does not wait for the memory that others use for Time Warp: the
   // sequential engine has the same result.
   if (nodes.empty() && planner.worker_count == 0 &&
@@ -265,6 +306,7 @@ bool ScenarioQueue::start_scenario_runs(NodePool& pool, bool has_spare_nodes) {
   using Outcome = ScenarioJob::StartOutcome;
   PlannerLoads planners = measure_planner_loads();
   std::set<const Entry*> waiting_entries;
+  min_waiting_horizon_ = kMaxTime;
   bool needs_nodes = false;
   std::size_t started_count = 0;
   while (Entry* const entry = choose_next_entry(planners, waiting_entries)) {
@@ -314,7 +356,11 @@ bool ScenarioQueue::start_runs(DispatchStage stage, NodePool& pool) {
       update_baseline_demand();
       return true;
     case DispatchStage::kBackup:
-      for (auto& [id, entry] : entries_) entry.job->start_backup_runs(pool);
+      for (auto& [id, entry] : entries_) {
+        // The idle nodes accumulate for a run that waits for its reservation.
+        if (min_waiting_horizon_ == kMaxTime || entry.job->is_replicated())
+          entry.job->start_backup_runs(pool);
+      }
       break;
     case DispatchStage::kIdle:
       break;

@@ -53,6 +53,12 @@ class ScenarioQueue : public RunProducer {
     std::size_t worker_count = 0;
     std::uint64_t last_start = 0;
   };
+  // What a long run gets however small its share is.
+  struct Reservation {
+    std::size_t worker_count = 0;
+    // Whether it waits for other runs to free that many nodes.
+    bool is_awaited = false;
+  };
   using PlannerLoads = std::map<std::string, PlannerLoad>;
 
   PlannerLoads measure_planner_loads() const;
@@ -64,6 +70,8 @@ class ScenarioQueue : public RunProducer {
   std::size_t count_preemptible_threads(const ScenarioJob& job,
                                         const PlannerLoads& planners,
                                         std::size_t thread_count) const;
+  Reservation choose_reservation(const ScenarioJob& job,
+                                 WorkerRange range) const;
   ScenarioJob::StartOutcome start_next_run(ScenarioJob& job,
                                            const PlannerLoads& planners,
                                            NodePool& pool,
@@ -76,6 +84,8 @@ class ScenarioQueue : public RunProducer {
   BaselineDirectory& baselines_;
   const PoolBuilder& pool_builder_;
   std::map<std::string, Entry> entries_;
+  // Of the shortest run that waits for its reserved workers in this dispatch.
+  Duration min_waiting_horizon_ = kMaxTime;
   std::uint64_t start_count_ = 0;
   std::uint64_t turn_count_ = 0;
 };
