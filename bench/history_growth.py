@@ -7,6 +7,7 @@ those of its newest segment.
 
 import argparse
 import collections
+import contextlib
 import json
 import shlex
 import struct
@@ -21,28 +22,33 @@ from harness.feed import run_feed
 from disk_use import TABLE_FORMAT, count_disk_bytes
 
 SEGMENT_SECONDS = 30
+# The number of segments in each record, which is a file, an offset and a size.
+Records = collections.Counter[tuple[int, int, int]]
 
 
-def compute_segment_bytes(lp_directory: Path) -> float:
-    records: collections.Counter[tuple[int, int, int]] = collections.Counter()
-    for path in lp_directory.iterdir():
-        with path.open("rb") as file:
-            table = struct.unpack_from(TABLE_FORMAT, file.read(4096))
-        slots = zip(table[::2], table[1::2])
-        records.update((int(path.name), *slot) for slot in slots if slot[1])
-    # Retention may have shortened the oldest block, which is so never preferred.
+def list_records(lp_directory: Path) -> Records:
+    records = Records()
+    # The LP may be moving to or from this node.
+    with contextlib.suppress(FileNotFoundError, struct.error):
+        for path in lp_directory.iterdir():
+            with path.open("rb") as file:
+                table = struct.unpack_from(TABLE_FORMAT, file.read(4096))
+            slots = zip(table[::2], table[1::2])
+            records.update((int(path.name), *slot) for slot in slots if slot[1])
+    return records
+
+
+def compute_segment_bytes(directory: Path, lp: int) -> float:
+    copies = map(list_records, directory.glob(f"*/database/segments/{lp}"))
+    records = max(copies, key=lambda copy: (copy.total(), -len(copy)))
     newest = max(records, key=lambda record: (records[record] > 1, record))
     return newest[2] / records[newest]
 
 
 def take_sample(client: Client, directory: Path, rate: int) -> dict[str, Any]:
     metrics = [client.get_metrics(node) for node in range(len(client.urls))]
-    segment_bytes = sum(
-        compute_segment_bytes(
-            directory / f"node-{lp['replicas'][0]}/database/segments/{lp['index']}"
-        )
-        for lp in client.get_json("/v1/status")["lps"]
-    )
+    lp_count = len(client.get_json("/v1/status")["lps"])
+    segment_bytes = sum(compute_segment_bytes(directory, lp) for lp in range(lp_count))
     return {
         "memory_mib": [int(x["process_resident_memory_bytes"]) >> 20 for x in metrics],
         "file_count": sum(1 for _ in directory.glob("*/database/*/**/*")),

@@ -76,6 +76,7 @@ describes the code of its time. The [docs](../docs) describe the present.
 - [Damaged disks](disk-damage.md)
 - [Queries, export and body traces](read-path.md)
 - [Long history: trends, windows and smaller segments](long-history.md)
+- [Compacting segments into blocks](compaction.md)
 - [Whole-plant queries over a tree](query-tree.md)
 - [The event feed](event-feed.md)
 - [Flow control for queries](query-flow-control.md)

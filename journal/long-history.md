@@ -59,5 +59,21 @@ Readings by sensor gain little on the reference load, whose values and jitter ar
 each reading has an index. Sensors of one scan so share the cost of its jitter, and decoding is a counting sort.
 A read of one sensor builds no other readings, and decodes neither the changes nor the checkpoint of a packed segment.
 
-The checkpoint, about 8 bytes for each reading, is now the largest part for PLC-like values. Only longer blocks remove it: a
-prototype with blocks of 5 minutes took 11.5 bytes on the reference load, and 2.3 on synthetic PLC values. That compaction is not built.
+The checkpoint, about 8 bytes for each reading, was then the largest part for PLC-like values. [Blocks](compaction.md) remove most of it.
+
+## `verify`
+
+It parsed JSON, and looked up each sensor's name. It now reads Protobuf with sensor indexes, and splits the interval among threads. Each
+starts from a snapshot of the cluster, and its end digest must equal that of the next part's snapshot, so the parts form one chain.
+Four minutes of the reference load took 10.5 and 11.3 s of the client's CPU time before, and 5.2 and 5.1 s with one thread after.
+Eight parts of 30 s were slower than one thread, 14.5 and 15.1 s against 11.5 and 9.5 s at a load average of 200: the eight
+snapshots cost the nodes more than the export. So a part has at least two minutes.
+
+## What is still slow
+
+| Read | Cause | What would remove it |
+|---|---|---|
+| KPIs of the reference plant in 48 steps | 19,600 restores of an LP. One pass for all steps would decode the whole shift, which costs as much. | KPI totals that are stored with history |
+| A departed body without a departure record | About twelve whole-plant reads. Reading only the LPs downstream of the body gains nothing, because a source reaches 255 of 400. | An index of exits |
+| A backup's files | One for each 30 s and 64 LPs, even if all its entries are empty. Concurrent writes and longer steps only share their syncs. | Files of whole blocks, which is a new layout |
+| Line protocol | The profile is flat: name lookups 14%, the context monitor 8%, tokens 7%. Scanning tokens in bulk and omitting one lookup and two copies changed the decoder from 1.9 to between 1.6 and 1.9 µs a line, which is within the noise. | A cache of series, which must follow claims, revisions and the tag map |

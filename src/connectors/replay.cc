@@ -24,7 +24,7 @@ namespace {
 // A node serves a few exports at once, and refuses more for their memory.
 constexpr std::ptrdiff_t kMaxRequestCount = 3;
 // A shorter part would cost more for its snapshot than it saves.
-constexpr Duration kMinPartLength = 30 * kSecond;
+constexpr Duration kMinPartLength = 2 * kMinute;
 // Over all threads, each of which has the whole plant's state.
 constexpr std::size_t kMaxReplayedObjectCount = 1'000'000;
 constexpr std::size_t kMaxExportBufferCount = 500'000;

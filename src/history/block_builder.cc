@@ -13,7 +13,7 @@
 #include "history/entry_collector.h"
 #include "history/segment_codec.h"
 
-// journal/long-history.md has the measurements behind the limits.
+// journal/compaction.md has the measurements behind the limits.
 namespace twinwarp {
 namespace {
 

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <atomic>
+#include <chrono>
 #include <utility>
 
 #include "base/record_codec.h"
@@ -17,10 +18,12 @@ namespace {
 constexpr int kConnectionCount = 4;
 // Keeps the duration of a run independent of the backup's size.
 constexpr std::uintmax_t kMaxVerifiedBytes = std::uintmax_t{1} << 30;
-constexpr std::size_t kMaxPendingWriteCount = 32;
+constexpr int kMaxStepFactor = 64;
+constexpr std::chrono::seconds kTargetStepDuration{1};
+constexpr std::size_t kMaxPendingWriteCount = 64;
 constexpr std::size_t kMaxPendingWriteBytes = 16 << 20;
 constexpr std::uint32_t kFirstFormatWithSpans = 4;
-// The number of segments of each LP between two updates of the manifest.
+// The least number of segments of each LP between two updates of the manifest.
 constexpr int kSegmentsPerStep = 20;
 
 absl::Status fetch_cluster_entry(RetryingClient& client, bool allows_span,
@@ -70,10 +73,12 @@ std::vector<EntryFetcher> create_cluster_fetchers(const ClientOptions& options,
 
 absl::Status BackupCopier::copy_history(Time time, Time last_time,
                                         BackupArchive& archive) {
-  const Duration step_length =
+  const Duration min_step_length =
       kSegmentsPerStep * cluster_.genesis.settings().segment_duration();
+  Duration step_length = min_step_length;
   bool is_first_step = true;
   do {
+    const auto start_time = std::chrono::steady_clock::now();
     const Time end_time = std::clamp(last_time, time, time + step_length);
     TWINWARP_RETURN_IF_ERROR(
         copy_step({archive.interval.first_time, time}, end_time));
@@ -86,6 +91,11 @@ absl::Status BackupCopier::copy_history(Time time, Time last_time,
     archive.interval.last_time = time = end_time;
     archive.drained_addresses = cluster_.drained_addresses;
     TWINWARP_RETURN_IF_ERROR(archive.write_manifest());
+    // The syncs of the manifest would otherwise dominate for a small plant.
+    const bool is_short =
+        std::chrono::steady_clock::now() - start_time < kTargetStepDuration;
+    step_length = std::clamp(is_short ? 2 * step_length : step_length / 2,
+                             min_step_length, kMaxStepFactor * min_step_length);
   } while (time < last_time);
   return absl::OkStatus();
 }
