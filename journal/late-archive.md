@@ -60,7 +60,8 @@ The phases took 24 and 16 s, with senders in Python, and the export of all 2.7 m
 
 The large plant has about 700 requests a second with one or two late readings. Each was a call to all five voters and a confirmation of the epoch, which
 [saturated the coordinator](tail-tolerance-machines.md#160-machines-again). A node now hands a small block to one voter, the *delegate*, which writes what it has
-collected every 20 ms. The coordinator gets 50 blocks a second at any size. After an error, or 150 ms, the node writes the block itself, so the delegate adds no point of failure.
+collected every 20 ms. The coordinator gets 50 blocks a second at any size. After an error, or 150 ms, the node also asks the next voter, so the delegate adds no point of failure.
+At first it then wrote the block itself, which brings the old load back just when the voters are slow.
 
 Batching on each node gains nothing at 1,000 nodes, where each has under one such request a second. Ten delegates, or the trees' relays, would make 400 to 500 writes a second.
 

@@ -111,9 +111,9 @@ void LateArchive::write_next_block(const std::shared_ptr<Write>& write) {
        block = std::make_shared<pb::LateBlock>(encode_late_block(readings))](
           Duration timeout, int failure_count, Callback<pb::Empty> reply) {
         StatusCallback done = reply_with_status(std::move(reply));
-        is_small&& failure_count == 0
-            ? delegate_block(*block, timeout, std::move(done))
-            : write_block(*block, timeout, std::move(done));
+        if (!is_small) return write_block(*block, timeout, std::move(done));
+        delegate_block(*block, timeout, failure_count,
+                       std::make_shared<Attempt>(Attempt{std::move(done)}));
       },
       [this, write, readings](const absl::StatusOr<pb::Empty>& result) {
         if (!result.ok())
@@ -124,32 +124,33 @@ void LateArchive::write_next_block(const std::shared_ptr<Write>& write) {
 }
 
 void LateArchive::delegate_block(const pb::LateBlock& block, Duration timeout,
-                                 StatusCallback done) {
-  const auto attempt = std::make_shared<Attempt>(Attempt{std::move(done)});
-  const auto finish = std::bind_front(&Attempt::finish_attempt, attempt);
+                                 std::size_t rank,
+                                 const std::shared_ptr<Attempt>& attempt) {
   pb::DelegatedLateBlock request;
   *request.mutable_block() = block;
   twin_.get_messenger().call_peer<pb::Empty>(
-      choose_delegate(), Lane::kBulk, request, timeout,
-      [finish](const absl::StatusOr<pb::Empty>& reply) {
-        finish(reply.status());
+      choose_delegate(rank), Lane::kBulk, request, timeout,
+      [attempt](const absl::StatusOr<pb::Empty>& reply) {
+        attempt->finish_attempt(reply.status());
       });
+  if (timeout <= kDelegateTimeout) return;
   tasks_.schedule_timer(kDelegateTimeout, [=, this] {
-    if (attempt->done) write_block(block, timeout - kDelegateTimeout, finish);
+    if (attempt->done)
+      delegate_block(block, timeout - kDelegateTimeout, rank + 1, attempt);
   });
 }
 
-// All nodes choose the same voter, and spare the coordinator.
-NodeIndex LateArchive::choose_delegate() const {
+// All nodes have the same order, which spares the coordinator.
+NodeIndex LateArchive::choose_delegate(std::size_t rank) const {
   const pb::Configuration& configuration = twin_.get_configuration();
-  const auto delegate =
-      std::find_if(voters_.rbegin(), voters_.rend(), [&](NodeIndex voter) {
-        const pb::Member* member = find_member(configuration, voter);
-        return member != nullptr && member->state() == pb::Member::ACTIVE &&
-               !member->is_silent() && !member->is_tiebreaker() &&
-               voter != configuration.coordinator();
-      });
-  return delegate == voters_.rend() ? voters_.front() : *delegate;
+  std::vector<NodeIndex> voters(voters_.rbegin(), voters_.rend());
+  std::ranges::stable_partition(voters, [&](NodeIndex voter) {
+    const pb::Member* member = find_member(configuration, voter);
+    return member != nullptr && member->state() == pb::Member::ACTIVE &&
+           !member->is_silent() && !member->is_tiebreaker() &&
+           voter != configuration.coordinator();
+  });
+  return voters[rank % voters.size()];
 }
 
 void LateArchive::write_block(const pb::LateBlock& block, Duration timeout,

@@ -43,10 +43,11 @@ class LateArchive {
 
   void register_calls();
   void write_next_block(const std::shared_ptr<Write>& write);
-  // Has one voter write `block`, and writes it itself if that takes long.
+  // Has one voter write `block`, and also the next if that takes long.
   void delegate_block(const pb::LateBlock& block, Duration timeout,
-                      StatusCallback done);
-  NodeIndex choose_delegate() const;
+                      std::size_t rank,
+                      const std::shared_ptr<Attempt>& attempt);
+  NodeIndex choose_delegate(std::size_t rank) const;
   void write_block(const pb::LateBlock& block, Duration timeout,
                    StatusCallback done);
   // Copies what this voter lacks from `position` on, and repeats that forever.

@@ -7,6 +7,11 @@
 #include "placement/placement.h"
 
 namespace twinwarp {
+namespace {
+
+constexpr Duration kReportIntervalPerNode = 1500 * kMicrosecond;
+
+}  // namespace
 
 void PeerMonitor::watch_peer(NodeIndex peer) {
   if (peer == context_.get_index()) return;
@@ -81,7 +86,10 @@ void PeerMonitor::tick(bool is_disk_full, bool is_slow) {
   report.set_is_degraded(is_disk_full || is_slow);
   if (report.ByteSizeLong() == 0) return;
   report.set_epoch(configuration_.epoch());
-  next_report_time_ = now + context_.get_silence_timeout() / 3;
+  // All nodes may report at once, as after the loss of a zone.
+  next_report_time_ =
+      now + std::max(context_.get_silence_timeout() / 3,
+                     configuration_.members_size() * kReportIntervalPerNode);
   send_report(report);
 }
 

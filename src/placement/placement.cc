@@ -14,18 +14,20 @@ namespace twinwarp {
 namespace {
 
 // Waves take much of a control node's core in a large cluster, and so does a
-// share of a large plant. With few LPs for each node, an even split is worth
-// more. See journal/large-plant-lag.md.
+// share of a large plant. With few nodes and few LPs for each, an even split
+// is worth more. See journal/large-plant-lag.md.
 void erase_dedicated_nodes(const pb::Configuration& configuration,
                            LpIndex lp_count,
                            std::vector<NodeIndex>& sorted_nodes) {
   constexpr LpIndex kMinLpsPerMember = 16;
+  constexpr std::uint32_t kMaxSharedMemberCount = 128;
   const std::uint32_t member_count = configuration.members_size();
   const VoterSet voters(configuration);
   std::vector<NodeIndex> others;
   std::ranges::set_difference(sorted_nodes, voters, std::back_inserter(others));
   if (member_count >= kLargeClusterNodeCount &&
-      lp_count >= kMinLpsPerMember * member_count &&
+      (lp_count >= kMinLpsPerMember * member_count ||
+       member_count > kMaxSharedMemberCount) &&
       others.size() >= voters.size()) {
     sorted_nodes = std::move(others);
   }

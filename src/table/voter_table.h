@@ -19,6 +19,7 @@ class VoterTable {
 
   void tick() { tasks_.run_due_timers(); }
   TaskQueue& get_tasks() { return tasks_; }
+  TableStore& get_store() { return store_; }
 
   // Succeeds once `rows` are durable on a quorum of voters. Retries for
   // `timeout`.

@@ -125,7 +125,8 @@ void AccessService::admit_request(
   }
   if (pending)
     table_.write_rows(pending->create_rows(), kAuditWriteTimeout, finish_step);
-  if (request.token) lease_->renew_lease(finish_step);
+  if (!request.token) return;
+  pending ? lease_->renew_lease(finish_step) : lease_->await_lease(finish_step);
 }
 
 void AccessService::record_request(const HttpRequest& request, int status) {
