@@ -43,6 +43,19 @@ Rows marked *prototype* were measured on a prototype of the change, on 7ffd00f.
 | Batches sized by a differential run's own events | Coupled station stop 0.99x | No |
 | Apply credits without an event; PGO with LTO | 1-2%; none (prototype) | No |
 
+## Where the time goes
+
+Percent of `perf` samples at 75d57a47, forked from a live twin after 1 h, on a busy machine. One profile each.
+
+| Run | Handler and loop | Prefetching and batches | The largest other function |
+|---|---|---|---|
+| Reference, station stop | 37 | 5 | 2.4 |
+| Reference, area stop | 57 | 8 | 3.3 |
+| Coupled, station stop | 37 | 21 | 3.1 |
+| Coupled, full | 51 | 28 | 5.9 |
+
+The final state, which restores every line, takes 15% of a station stop of the reference plant. No small change remains that would approach the target.
+
 ## Roofline
 
 A prototype simulated plants of plain lines with the same random streams, and matched the product's counters at 32 sample times.

@@ -35,6 +35,7 @@ With 750,000 objects on 160 machines, one what-if took 28 s on 49 workers, and o
 nodes each, and none ended in five minutes. All loaded their own forks at once, which outlasted the stall timeout of 15 s, and each of over 400 restarts loaded one again.
 
 The timeout now grows with the plant, by 15 s for 60,000 objects. A single run waits for enough idle nodes to end within a minute, or within twice its least time.
+So that hours of work block nobody, one more starts when all runs are three times as old; if one old run sufficed, a low estimate would start them all.
 Runs of a shift of the reference plant meet that on one node, so nothing changes for them. Neither rule was measured on many machines when this was written.
 
 ## Not chosen

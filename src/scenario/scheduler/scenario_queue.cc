@@ -20,7 +20,7 @@ constexpr std::size_t kFirstResultReserveBytes = std::size_t{48} << 20;
 // ends the first ones sooner. See journal/what-if-stalls.md.
 constexpr Duration kMaxSharedRunDuration = kMinute;
 constexpr Duration kMaxSharingSlowdown = 2;
-// They do not wait for a run that is this many times as old as that limit.
+// One more starts once all runs are this many times as old as that limit.
 constexpr Duration kMaxAwaitedAgeFactor = 3;
 
 // Returns the number of workers for the next run of `job`, which may use
@@ -230,14 +230,14 @@ ScenarioQueue::Reservation ScenarioQueue::choose_reservation(
   const std::size_t count = context_.run_costs.find_min_worker_count(
       range.minimum, range.maximum, estimate_event_count(context_, horizon),
       max_duration);
-  std::optional<Duration> max_age;
+  Duration min_age = kMaxTime;
   for (const auto& [id, entry] : entries_) {
     if (!entry.job->is_replicated() && entry.job->count_busy_workers() > 0)
-      max_age = std::max(max_age.value_or(0), entry.job->get_max_run_age());
+      min_age = std::min(min_age, entry.job->get_max_run_age());
   }
   return {.worker_count = count,
-          .is_awaited = count > range.minimum && max_age &&
-                        *max_age < kMaxAwaitedAgeFactor * max_duration};
+          .is_awaited = count > range.minimum &&
+                        min_age < kMaxAwaitedAgeFactor * max_duration};
 }
 
 ScenarioJob::StartOutcome ScenarioQueue::start_next_run(
