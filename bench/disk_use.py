@@ -14,7 +14,7 @@ from pathlib import Path
 from harness.deployment import add_deployment_options, open_deployment
 from harness.feed import run_feed
 
-# See "Segment files" in docs/formats.md.
+# See "Segment files" in docs/internals/formats.md.
 TABLE_FORMAT = "<256Q"
 _RECORD_HEADER_BYTES = 32
 _SAMPLE_COUNT = 11

@@ -22,7 +22,7 @@ Only packed history fits, and it leaves about 0.5 µs for state saving, encoding
 
 ## Design
 
-[The architecture](../docs/architecture.md#catching-up) describes it.
+[Commit](../docs/internals/commit.md#catching-up) describes it.
 
 | Question | Choice | Not built |
 |---|---|---|

@@ -7,7 +7,7 @@ and [slow nodes](slow-nodes.md). Every remedy was an eviction or a relief, which
 - Short pauses raised one timeout for all nodes and disks, and a stalled disk then kept its LPs for over 2 s.
 - A coordinator with 10% packet loss raised the same timeout, and so kept its role.
 
-**Choice.** [The architecture](../docs/architecture.md#detection) has the rules. Silence has two remedies. A demotion moves no data, so it is
+**Choice.** [Detection](../docs/internals/recovery.md#detection) has the rules. Silence has two remedies. A demotion moves no data, so it is
 early and unlimited. An eviction is late.
 
 | Question | Options | Reason |

@@ -12,7 +12,7 @@
 namespace twinwarp {
 
 // The version of data directories and backups that this release writes, and
-// the oldest that it reads. docs/formats.md lists the differences.
+// the oldest that it reads. docs/internals/formats.md lists the differences.
 inline constexpr std::uint32_t kFormatVersion = 5;
 inline constexpr std::uint32_t kOldestFormatVersion = 1;
 // The version of the messages between nodes. Nodes connect only if they have

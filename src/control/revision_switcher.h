@@ -11,7 +11,7 @@
 #include "commit/commit_driver.h"
 #include "flow/request_control.h"
 
-// The switch to another revision of the model; see docs/architecture.md.
+// The switch to another revision of the model; see docs/internals/versions.md.
 namespace twinwarp {
 
 // On any node: has `revision` chosen, and returns its switch, which may lie

@@ -4,7 +4,7 @@
 
 #include "consensus/proposer.h"
 
-// The coordinator's part of a version switch; see docs/architecture.md.
+// The coordinator's part of a version switch; see docs/internals/versions.md.
 namespace twinwarp {
 
 // If the register names an earlier model version than this release runs, writes

@@ -15,8 +15,8 @@
 
 // What HistoryPacker and HistoryUnpacker share. An entry is coded as the 64-bit
 // words that it changes, each by an opcode. No opcode depends on a model, so a
-// later release decodes the same bytes. docs/formats.md has the layout, and
-// journal/packed-history.md the reason for each opcode.
+// later release decodes the same bytes. docs/internals/formats.md has the
+// layout, and journal/packed-history.md the reason for each opcode.
 namespace twinwarp::packed {
 
 using Word = std::uint64_t;

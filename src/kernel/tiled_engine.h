@@ -36,7 +36,7 @@ struct TiledRun {
 };
 
 // Computes the result of SequentialEngine on one thread, with cache blocking
-// and exact-differential simulation. See docs/kernel.md.
+// and exact-differential simulation. See docs/internals/kernel.md.
 class TiledEngine {
  public:
   // `model` must outlive the engine.

@@ -9,7 +9,7 @@
 #include "absl/functional/function_ref.h"
 #include "storage/storage.h"
 
-// The records of a Database's files. docs/formats.md has the layout.
+// The records of a Database's files. docs/internals/formats.md has the layout.
 namespace twinwarp {
 
 // Refers to the bytes of a WriteBatch or of a file.

@@ -31,7 +31,7 @@ struct SegmentDigest {
 // Up to kSegmentsPerFile consecutive segments of one LP: a table of their
 // positions, and self-describing records from which a damaged table is rebuilt.
 // Records are never overwritten, only freed once no durable table lists them.
-// docs/formats.md has the layout.
+// docs/internals/formats.md has the layout.
 //
 // An object is a short-lived view. One at a time may change a file, while any
 // others read it. It syncs only where it replaces or frees a shared record.

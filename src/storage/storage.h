@@ -96,7 +96,7 @@ struct VerifyResult {
 };
 
 // A node's ordered key-value store. All calls and callbacks are on the protocol
-// thread. The first byte of a key names its owner; see docs/formats.md.
+// thread. A key's first byte names its owner; see docs/internals/formats.md.
 //
 // A read never returns a value that was not written to its key. After damage to
 // the disk, however, any single key may be absent or have an earlier value,

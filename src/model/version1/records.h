@@ -1,7 +1,7 @@
 #pragma once
 
 // What the states of model version 1 have and the current ones lack. All else
-// is as in src/plant/state; see docs/formats.md. Never change these layouts.
+// is as in src/plant/state. Never change them (docs/internals/formats.md).
 
 #include <cstdint>
 

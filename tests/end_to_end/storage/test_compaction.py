@@ -10,7 +10,7 @@ from end_to_end.backup.test_backup import SECOND, create_backup
 from local_cluster import parse_time, run_twinwarp, run_twinwarp_json, wait_until
 
 OPTIONS = ("--segment-duration=100ms", "--forecast-horizon=0s")
-# The layout of a segment file is in docs/formats.md.
+# The layout of a segment file is in docs/internals/formats.md.
 TABLE_FORMAT = "<256Q"
 
 

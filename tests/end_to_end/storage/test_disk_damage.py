@@ -12,7 +12,7 @@ import pytest
 from local_cluster import LocalCluster, parse_time, run_twinwarp, wait_until
 
 SECOND_NS = 10**9
-# The layout of a segment file is in docs/formats.md.
+# The layout of a segment file is in docs/internals/formats.md.
 SLOT_SIZE = 16
 RECORD_HEADER_SIZE = 32
 
