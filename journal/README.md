@@ -54,6 +54,7 @@ describes the code of its time. The [docs](../docs) describe the present.
 
 - [Flow control for readings](flow-control.md)
 - [The memory of tails under overload](tail-memory.md)
+- [The states of a tail](tail-states.md)
 - [When a hold ends](hold-expiry.md)
 - [One lease for each hold, and one rule for clock steps](hold-lease.md)
 - [Late readings: sources hold the commit point](late-data.md)
@@ -144,6 +145,7 @@ describes the code of its time. The [docs](../docs) describe the present.
 - [Due dates](due-dates.md)
 - [Losses by cause](losses.md)
 - [Sensitivity and goal seeking](studies.md)
+- [Why two forecast rows are worse than at 37eeff9](forecast-comparison.md)
 - [Repair crews](repair-crews.md)
 - [The speed of the plant's event handler](plant-handler-speed.md)
 - [Loading the large plant](plant-loading.md)
