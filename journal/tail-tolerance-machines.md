@@ -79,3 +79,8 @@ So the feed was not saturated, and the causes were two costs that grow with the 
 
 The two changes were not measured apart: the run that should have done so had the unchanged build, by a mistake in its script.
 What remains of the tail is one epoch in about 12 s, mostly for a machine that its host has stalled. Each takes the lag to between 500 and 1,500 ms.
+
+## The release on 80 machines
+
+**Question.** Do the lag and the planners' waits hold against 7ffd00f over three alternating runs, with and without injected faults? And what do five log copies cost
+five real machines? One host's 32 cores cannot run 80 nodes under what-ifs. Two sets of 80 machines and one of five run at the same time, each with its own client.

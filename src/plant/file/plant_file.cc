@@ -104,7 +104,7 @@ std::vector<PlantError> build_draft(std::string_view text,
 }
 
 absl::StatusOr<PlantDraft> build_valid_draft(std::string_view text,
-                                             PlantDraft draft = {}) {
+                                             PlantDraft draft = PlantDraft()) {
   const std::vector<PlantError> errors =
       build_draft(text, kMaxCountedErrorCount, draft);
   if (errors.empty()) {

@@ -61,9 +61,10 @@ TEST_F(LateArchiveTest, SmallWritesOfAllNodesShareBlocks) {
   ScriptedCluster& cluster = get_cluster();
   std::size_t archived_count = 0;
   for (Time offset = 1; offset <= 60; ++offset) {
-    cluster.get_machine(offset % 6).late_archive->archive_readings(
-        {{kStartTime + offset}},
-        [&](std::size_t count, const auto&) { archived_count += count; });
+    cluster.get_machine(offset % 6)
+        .late_archive->archive_readings(
+            {{kStartTime + offset}},
+            [&](std::size_t count, const auto&) { archived_count += count; });
   }
 
   ASSERT_TRUE(cluster.run_until(kSecond, [&] { return archived_count == 60; }));
