@@ -298,3 +298,12 @@ validates the file, builds every initial state, and prints the digest and KPIs.
 | 60,000, 400 | 20 MB | 0.61 s (0.40-0.65) | 0.98 s (0.59-1.30) | 0.19 GB |
 | 250,000, 1,667 | 83 MB | 1.7 s (1.5-2.0) | 3.6 s (2.3-5.3) | 0.74 GB |
 | 750,000, 5,000 | 251 MB | 4.0 s (3.5-6.2) | 8.6 s (8.5-13.7) | 2.1 GB |
+
+## Side results of release 37eeff9
+
+One client could not overload 80 machines. They committed all of its 3,000,000 readings/s for 60 s in one epoch, with at most 361 MiB
+on a sampled node; one run. It listed 46 lost sources, probably those of a feed that had been killed just before.
+
+Near 0c4f3b3, a what-if of one serial line once took 6.6 s on 16 fixed workers.
+
+Queries: In two runs of an earlier build on 80 machines, the medians of the map, summaries, traces and KPIs were 17 to 53 ms.
