@@ -46,7 +46,7 @@ The table is from release 0.1.0. That release and commit `cf2de1b` ran alternate
 
 ### Faults on 80 machines
 
-The same load and planners, with the [checker's](../docs/guarantees.md#how-they-are-tested) clients. One
+The same load and planners, with the [checker's](../docs/checker.md) clients. One
 trial each. The checker found no violation; its audit followed a power cut. `verify` agreed
 across the power cut under load, and 0.07% of the feed was refused in both runs.
 
@@ -105,7 +105,7 @@ PYTHONPATH=tests python3 bench/main_job.py --url URL ... --rate 0 --verify-secon
 ## Failures and recovery
 
 Server, with eight local nodes, the reference plant and load, two planners and the
-[checker's](../docs/guarantees.md#how-they-are-tested) clients. Unless a row says *busy*,
+[checker's](../docs/checker.md) clients. Unless a row says *busy*,
 nothing else ran but up to two more of these benchmarks, and it has three runs. A
 *stall* is the longest time without an advance of the commit point, as a client sees
 it. Each run ends with the checks of P1-P5, except that of the 2 s lag.
