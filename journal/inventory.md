@@ -69,3 +69,4 @@ A profile of 137,729 bodies on five local nodes showed four tasks whose length f
 
 Two attempts fell short. Splitting only the log record left the export in one task, and was removed. With bounded batches but no flow control, the longest task took 77 ms, yet
 two of four requests still changed the epoch: elections took up to 204 ms, probably behind the batches on the live lane. Each part now waits until the last is durable.
+Two requests then changed no epoch at a load average of 45, and stalled commit for 1.6 and 2.2 s.

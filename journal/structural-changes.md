@@ -35,15 +35,23 @@ One buffer was added to the reference plant on five local nodes, each with all 4
 
 | Step | Before, ms | After, ms | Change |
 |---|---|---|---|
-| Comparing the files, on one node | 1,340 | About 1,100 | The first parse omits the analysis of the flow, and the previous revision is decompressed once |
-| Loading the revision, on every node | 660 | The same | |
+| Comparing the files and loading the revision, on the node with the request; six edits each on 24 nodes | 1,767 to 2,013 | 1,471 to 1,839 | The first parse omits the analysis of the flow, and the previous revision is decompressed once |
+| Of that, loading the revision, as on every node | About 600 | The same | |
 | The lead of the switch, as elapsed time | 500 | The same | |
 | `twinwarp feed` loads the revision, while its gateways hold the commit point; as elapsed time | 700 to 1,100 | About 500 | It loads in the background, but still migrates its own plant at the switch |
 | Sealing and migrating each tail | 525 | 375 | A checkpoint is compressed once, for the log and for its segment, and quickly at a switch |
 
-Witnesses now seal after the replicas, which form a quorum without them. So commit waits for three fifths of that work.
+Witnesses now seal after the replicas, which form a quorum without them.
 
-A wrong guess: the syncs of 400 segment files were expected to dominate, but the recovery took as long on tmpfs.
+No gain in elapsed time is shown. At load averages of about 130, with the data on tmpfs and a feed that ignores edits, the stall was as follows.
+On 24 nodes and the shared disk it reached 6.9 s, against 3.3 s before, so a slow disk matters there.
+
+| Nodes | Edits | Stall before, s | After, s |
+|---|---|---|---|
+| 5 | 6 | 0.57 to 2.08 | 0.66 to 1.77 |
+| 24 | 3 | 0.70 to 0.98 | 0.87 to 1.24 |
+
+On five nodes, the syncs of 400 segment files did not dominate: the recovery took as long on tmpfs.
 
 | Not done | Why |
 |---|---|

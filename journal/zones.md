@@ -59,6 +59,15 @@ term. A voter that has resigned before now stays. One pass through the voters to
 On 24 idle local nodes in three zones, with other work on the machine, commit resumed 0.09 to 0.11 s after the kill of a zone,
 and 0.45 to 1.45 s after its pause, in three trials each.
 
+The checker lost one zone of nine local nodes by each fault, with the reference plant and load, at load averages of 150 to 190. No answer was wrong, and no holding source was refused.
+The first run's logs were not kept, so its 24 s are not explained.
+
+| Layout | Highest lag in a cut, s | Pause | Power loss | Erased disks |
+|---|---|---|---|---|
+| Three zones | 4.39 | 0.77 | 23.95 | 2.26 |
+| The same seed again | 1.12 | 0.81 | 0.81 | 1.33 |
+| Two zones and a tiebreaker | 0.95 | 1.67 | 1.44 | 1.81 |
+
 ## A wrong answer that needed no zones
 
 A seed that cut off two nodes during three plant edits returned 116 of 118 readings. A node that had missed the switches
