@@ -1,17 +1,12 @@
 #include "simulator/parameters.h"
 
 #include <algorithm>
-#include <array>
 
 #include "cluster/settings.h"
 #include "twin/twin_node.h"
 
 namespace twinwarp::simulator {
 namespace {
-
-constexpr std::array kProfileNames = {
-    "healthy",      "drains",  "overload",           "fault_model",
-    "intact_disks", "lost_lp", "lost_control_disks", "old_control_disks"};
 
 Profile draw_profile(Random& random) {
   const int percentile = random.draw_index(100);
@@ -43,9 +38,10 @@ pb::Settings draw_settings(Random& random) {
 
 }  // namespace
 
-Parameters draw_parameters(std::uint32_t node_count, Random& random) {
+Parameters draw_parameters(std::uint32_t node_count, Random& random,
+                           std::optional<Profile> profile) {
   Parameters parameters;
-  parameters.profile = draw_profile(random);
+  parameters.profile = profile.value_or(draw_profile(random));
   parameters.node_count =
       random.draw_choice<std::uint32_t>({5, 5, 5, 5, 6, 6, 6, 7, 7, 8, 9, 12});
   parameters.uses_plant =
@@ -63,11 +59,6 @@ Parameters draw_parameters(std::uint32_t node_count, Random& random) {
   parameters.lp_count =
       parameters.node_count / 2 + random.draw_index(parameters.node_count + 1);
   parameters.settings = draw_settings(random);
-  // No task may outlast the silence timeout, which is half of the setting.
-  if (parameters.profile == Profile::kOverload) {
-    parameters.settings.set_failure_timeout(
-        2 * parameters.settings.failure_timeout());
-  }
   if (parameters.profile == Profile::kDrains) {
     parameters.settings = get_default_settings();
   } else if (!parameters.runs_scenarios && !parameters.exceeds_fault_model() &&

@@ -1,7 +1,9 @@
 #pragma once
 
+#include <array>
 #include <cstddef>
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -70,8 +72,14 @@ struct Parameters {
   Duration mean_fault_interval = 0;
 };
 
-// `node_count` 0 means a random count.
-Parameters draw_parameters(std::uint32_t node_count, Random& random);
+// Indexed by Profile.
+inline constexpr std::array kProfileNames = {
+    "healthy",      "drains",  "overload",           "fault_model",
+    "intact_disks", "lost_lp", "lost_control_disks", "old_control_disks"};
+
+// `node_count` 0 means a random count. Only that allows a `profile`.
+Parameters draw_parameters(std::uint32_t node_count, Random& random,
+                           std::optional<Profile> profile = std::nullopt);
 
 // Draws three zones of any sizes, or two and a tiebreaker.
 Parameters draw_zone_parameters(std::uint32_t node_count, Random& random);

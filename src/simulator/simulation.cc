@@ -41,7 +41,8 @@ class Simulation {
         random_(environment_.get_random()),
         parameters_(options.has_zones
                         ? draw_zone_parameters(options.node_count, random_)
-                        : draw_parameters(options.node_count, random_)),
+                        : draw_parameters(options.node_count, random_,
+                                          options.profile)),
         model_(parameters_.uses_plant
                    ? create_plant_model(parameters_.lp_count, random_,
                                         parameters_.applies_revisions)

@@ -1,8 +1,10 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 
 #include "simulator/environment.h"
+#include "simulator/parameters.h"
 
 namespace twinwarp::simulator {
 
@@ -13,6 +15,8 @@ struct SimulationOptions {
   TraceLevel trace_level = TraceLevel::kNone;
   // Gives the nodes zones, and loses zones before and after the other faults.
   bool has_zones = false;
+  // Replaces the random one.
+  std::optional<Profile> profile = std::nullopt;
 };
 
 // What a simulation exercised. Trivially copyable.

@@ -7,6 +7,7 @@
 #include "simulator/seed_runner.h"
 
 int main(int argc, char** argv) {
+  using twinwarp::simulator::Profile;
   using twinwarp::simulator::TraceLevel;
   const std::map<std::string, TraceLevel> trace_levels = {
       {"faults", TraceLevel::kFaults},
@@ -33,10 +34,18 @@ int main(int argc, char** argv) {
       ->check(CLI::Range(5, 10'000));
   app.add_flag("--zones", options.simulation.has_zones,
                "Give the nodes zones, and also lose whole zones");
+  std::map<std::string, Profile> profiles;
+  for (const char* name : twinwarp::simulator::kProfileNames)
+    profiles.emplace(name, static_cast<Profile>(profiles.size()));
+  std::string profile;
+  app.add_option("--profile", profile, "Give all seeds this kind of faults")
+      ->check(CLI::IsMember(profiles))
+      ->excludes("--nodes", "--zones");
   std::string trace_level;
   app.add_option("--trace", trace_level, "Print a trace at this level")
       ->check(CLI::IsMember(trace_levels));
   CLI11_PARSE(app, argc, argv);
+  if (!profile.empty()) options.simulation.profile = profiles.at(profile);
   if (!trace_level.empty()) {
     options.simulation.trace_level = trace_levels.at(trace_level);
   }

@@ -22,6 +22,19 @@ MUTATIONS = [
         "ORIGINAL && !MUTANT",
     ),
     Mutation(
+        "probe_only_reported_nodes_of_a_zone",
+        "membership/membership.cc",
+        "if (is_member(index)) detector_.suspect_node(index, 0);",
+        "if (!MUTANT) { ORIGINAL }",
+    ),
+    Mutation(
+        "evict_only_blocking_nodes",
+        "membership/membership.cc",
+        "detector_.mark_failed(index);",
+        "if (!MUTANT || list_blocking_nodes(current, detector_.list_silent_nodes("
+        "context_.get_failure_timeout())).contains(index)) ORIGINAL",
+    ),
+    Mutation(
         "let_the_tiebreaker_coordinate",
         "control/control_node.cc",
         "context_.self.is_tiebreaker()",
