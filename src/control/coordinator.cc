@@ -518,6 +518,8 @@ void Coordinator::activate_epoch() {
         return is_participant(previous, member.index()) &&
                !is_participant(configuration_, member.index());
       });
+  if (previous.coordinator() != context_.get_index())
+    membership_.forget_accusations();
   if (may_follow_eviction) state_.eviction_time.reset();
   proposer_.write_state(set_configuration, [this] {
     if (!state_.eviction_time)

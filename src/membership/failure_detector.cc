@@ -4,6 +4,13 @@
 #include <utility>
 
 namespace twinwarp {
+namespace {
+
+// On a saturated node, a message waits for a task before it is read, and for
+// another before it is sent. Tasks vary, so a probe gets twice that time.
+constexpr int kProbeTaskCount = 4;
+
+}  // namespace
 
 void FailureDetector::suspect_node(NodeIndex node, Duration silence) {
   if (node == context_.get_index()) return;
@@ -15,8 +22,10 @@ void FailureDetector::suspect_node(NodeIndex node, Duration silence) {
       suspicion != suspicions_.end() && is_old(node, suspicion->second)) {
     suspicions_.erase(suspicion);
   }
-  suspicions_.try_emplace(node, Suspicion{start_time})
-      .first->second.update_time = now;
+  Suspicion& suspicion =
+      suspicions_.try_emplace(node, Suspicion{start_time}).first->second;
+  suspicion.update_time = now;
+  suspicion.reported_silence = std::max(suspicion.reported_silence, silence);
 }
 
 bool FailureDetector::is_old(NodeIndex node, const Suspicion& suspicion) const {
@@ -26,6 +35,7 @@ bool FailureDetector::is_old(NodeIndex node, const Suspicion& suspicion) const {
 }
 
 void FailureDetector::forget_old_suspicions() {
+  arrived_nodes_.clear();
   std::erase_if(suspicions_, [this](const auto& entry) {
     return is_old(entry.first, entry.second);
   });
@@ -33,7 +43,8 @@ void FailureDetector::forget_old_suspicions() {
     const Probe& probe = probes_[node];
     if (!probe.is_pending && context_.get_running_time() - probe.failure_time >
                                  2 * context_.get_heartbeat_interval()) {
-      suspicion = {suspicion.start_time, suspicion.update_time};
+      suspicion = {suspicion.start_time, suspicion.update_time,
+                   suspicion.reported_silence};
     }
   }
 }
@@ -42,7 +53,7 @@ std::set<NodeIndex> FailureDetector::list_silent_nodes(
     Duration duration) const {
   std::set<NodeIndex> nodes;
   for (const auto& [node, suspicion] : suspicions_) {
-    if (is_silent(suspicion, duration)) nodes.insert(node);
+    if (is_silent(node, duration)) nodes.insert(node);
   }
   return nodes;
 }
@@ -52,7 +63,7 @@ bool FailureDetector::has_failed(NodeIndex node) const {
   // The first failure may be that of an old connection or route.
   return suspicion != suspicions_.end() &&
          (suspicion->second.failure_count > 1 ||
-          is_silent(suspicion->second, context_.get_eviction_timeout()));
+          is_silent(node, context_.get_eviction_timeout()));
 }
 
 std::set<NodeIndex> FailureDetector::list_suspects() const {
@@ -61,12 +72,23 @@ std::set<NodeIndex> FailureDetector::list_suspects() const {
   return nodes;
 }
 
-bool FailureDetector::is_silent(const Suspicion& suspicion,
-                                Duration duration) const {
+bool FailureDetector::is_silent(NodeIndex node, Duration duration) const {
+  const Suspicion& suspicion = suspicions_.at(node);
   const Time now = context_.tasks.get_observed_time();
-  return suspicion.first_probe_time && now - suspicion.start_time >= duration &&
-         now - *suspicion.first_probe_time >=
-             context_.get_heartbeat_interval() / 2;
+  if (!suspicion.first_probe_time || now - suspicion.start_time < duration)
+    return false;
+  const Duration heartbeat = context_.get_heartbeat_interval();
+  const Duration busy_timeout =
+      kProbeTaskCount * (probes_[node].task_duration +
+                         probes_[context_.get_index()].task_duration);
+  // Unless the report is repeated, the node may have answered its reporter.
+  const Duration required_silence =
+      std::min(duration, context_.get_silence_timeout()) - heartbeat;
+  const Duration unreported_timeout =
+      suspicion.reported_silence < required_silence ? required_silence : 0;
+  return now - *suspicion.first_probe_time >=
+         std::max({heartbeat / 2, unreported_timeout,
+                   std::min(busy_timeout, context_.get_failure_timeout())});
 }
 
 void FailureDetector::probe_suspects() {
@@ -103,8 +125,10 @@ void FailureDetector::send_probe(NodeIndex node, bool is_evicted) {
         probe.next_time = now + context_.get_heartbeat_interval() + backlog;
         if (!reply.ok()) return record_failure(node);
         if (suspicions_.erase(node) > 0 &&
-            probe.reply_time <= probe.failure_time)
+            probe.reply_time <= probe.failure_time &&
+            arrived_nodes_.insert(node).second) {
           arrival_time_ = now;
+        }
         probe.member = reply->member();
         probe.revision_id = revision_id;
         probe.reply_time = now;

@@ -24,6 +24,8 @@ class FailureDetector {
     Time failure_time = kInfinitePast;
     Time next_time = kInfinitePast;
     bool is_pending = false;
+    // See MachineLoad.
+    Duration task_duration = 0;
   };
 
   explicit FailureDetector(const NodeContext& context) : context_(context) {}
@@ -48,11 +50,15 @@ class FailureDetector {
   // Has no effect if a probe is pending or has just ended.
   void send_probe(NodeIndex node, bool is_evicted);
   void allow_probe(NodeIndex node) { probes_[node].next_time = kInfinitePast; }
+  void set_task_duration(NodeIndex node, Duration duration) {
+    probes_[node].task_duration = duration;
+  }
   const Probe& get_probe(NodeIndex node) const { return probes_[node]; }
   // The highest epoch that a probed node has acted in.
   std::uint64_t get_highest_epoch() const { return highest_epoch_; }
   // The running time at which a suspect last answered for the first time, or
-  // after a failure.
+  // after a failure. A node counts once after each forget_old_suspicions, so
+  // that a crash loop prolongs no wait.
   Time get_arrival_time() const { return arrival_time_; }
 
  private:
@@ -60,18 +66,21 @@ class FailureDetector {
   struct Suspicion {
     Time start_time = 0;
     Time update_time = 0;
+    // The longest that a peer has measured.
+    Duration reported_silence = 0;
     std::optional<Time> first_probe_time = std::nullopt;
     int failure_count = 0;
   };
 
   bool is_old(NodeIndex node, const Suspicion& suspicion) const;
-  bool is_silent(const Suspicion& suspicion, Duration duration) const;
+  bool is_silent(NodeIndex node, Duration duration) const;
   void record_failure(NodeIndex node);
 
   const NodeContext& context_;
   std::map<NodeIndex, Suspicion> suspicions_;
   mutable std::map<NodeIndex, Probe> probes_;
   std::uint64_t highest_epoch_ = 0;
+  std::set<NodeIndex> arrived_nodes_;
   Time arrival_time_ = kInfinitePast;
 };
 

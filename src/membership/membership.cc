@@ -296,8 +296,9 @@ void Membership::record_failure_report(NodeIndex sender,
   const auto found = nodes_.find(sender);
   // These arrive late, often after their epoch, because their link has stalled.
   // A mutual silence is a stall of the link, and not of either machine.
+  // An evicted node has found all nodes silent, if it was cut off.
   for (const pb::FailureReport::Silence& silence : report.silences()) {
-    if (silence.node() == context_.get_index() && found != nodes_.end() &&
+    if (silence.node() == context_.get_index() && is_member(sender) &&
         (silence.duration() >= context_.get_silence_timeout() ||
          is_recent(found->second.demotion_time))) {
       accusation_times_[sender] = context_.get_running_time();

@@ -48,6 +48,7 @@ class Membership {
 
   void record_load(NodeIndex index, const pb::MachineLoad& load) {
     nodes_.at(index).load = load;
+    detector_.set_task_duration(index, load.task_microseconds() * kMicrosecond);
   }
 
   // These are the last of the drained nodes to get LPs when too few others can.
@@ -60,6 +61,8 @@ class Membership {
   // Whether more peers than may be faulty have recently found this node silent.
   // True at most once in kDemotionDuration, in case the peers are the cause.
   bool take_own_demotion();
+  // For a node's first activation, whose connections would delay any node.
+  void forget_accusations() { accusation_times_.clear(); }
   // Whether `index` has recently asked to join, but fails the probes.
   bool is_unable_to_join(NodeIndex index) const;
   // The highest epoch that a probed node has acted in.

@@ -32,6 +32,7 @@ class StallMeter {
          stalls_.pop_front()) {
       recent_stall_time_ -= stalls_.front().second;
     }
+    task_duration_ += (busy_time - task_duration_) / 4;
     window_.duration += gap;
     window_.busy_time += busy_time;
     window_.stall_time += stall;
@@ -50,6 +51,7 @@ class StallMeter {
     load.set_stall_milliseconds(recent_stall_time_ / kMillisecond);
     load.set_cpu_percent(100 * last_window_.busy_time /
                          std::max(last_window_.duration, kSecond));
+    load.set_task_microseconds(task_duration_ / kMicrosecond);
     return load;
   }
 
@@ -75,6 +77,7 @@ class StallMeter {
   // The end time and the counted duration of each, and the sum of the latter.
   std::deque<std::pair<Time, Duration>> stalls_;
   Duration recent_stall_time_ = 0;
+  Duration task_duration_ = 0;
   Window window_;
   Window last_window_;
   Window previous_window_;

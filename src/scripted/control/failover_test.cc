@@ -111,6 +111,25 @@ TEST_F(FailoverTest, ACoordinatorWhoseLinksStallInTurnResigns) {
   EXPECT_EQ(read_status(7).eviction_count(), 0);
 }
 
+TEST_F(FailoverTest, TheReturnOfAZoneDoesNotDeposeTheCoordinator) {
+  ClusterOptions options{.node_count = 12};
+  for (const char zone : std::string("abcabcabcabc"))
+    options.zones.emplace_back(1, zone);
+  ScriptedCluster& cluster = start_cluster(options);
+  cluster.run_for(kSecond);
+  const Duration healthy_lag = measure_max_lag(7, kSecond);
+  const std::uint64_t epoch = get_epoch();
+  isolate_nodes({2, 5, 8, 11});
+  EXPECT_LT(measure_max_lag(7, 2 * kSecond), healthy_lag + 400 * kMillisecond);
+  EXPECT_THAT(list_members(7, pb::Member::EVICTED),
+              ::testing::ElementsAre(2, 5, 8, 11));
+  cluster.get_network().heal_links();
+  cluster.run_for(5 * kSecond);
+  EXPECT_GT(get_epoch(), epoch);
+  EXPECT_THAT(list_members(7, pb::Member::EVICTED), ::testing::IsEmpty());
+  EXPECT_EQ(cluster.get_service(7).get_configuration().coordinator(), 0);
+}
+
 TEST_F(FailoverTest, AFailoverDoesNotCountAgainstLateness) {
   ScriptedCluster& cluster = start_cluster({.node_count = 8});
   isolate_nodes({5});
