@@ -130,6 +130,23 @@ TEST_F(FailoverTest, TheReturnOfAZoneDoesNotDeposeTheCoordinator) {
   EXPECT_EQ(cluster.get_service(7).get_configuration().coordinator(), 0);
 }
 
+// Some of its nodes have no observer in another zone.
+TEST_F(FailoverTest, OneEpochEvictsAllNodesOfALargeZone) {
+  ClusterOptions options{.node_count = 32};
+  std::vector<NodeIndex> lost_nodes;
+  for (const char zone : "aaaaabbbc" + std::string(23, 'a')) {
+    if (zone == 'a') lost_nodes.push_back(options.zones.size());
+    options.zones.emplace_back(1, zone);
+  }
+  ScriptedCluster& cluster = start_cluster(options);
+  cluster.run_for(kSecond);
+  const std::uint64_t epoch = get_epoch();
+  isolate_nodes(lost_nodes);
+  ASSERT_TRUE(cluster.run_until(400 * kMillisecond,
+                                [&] { return get_epoch() > epoch; }));
+  EXPECT_EQ(list_members(7, pb::Member::EVICTED), lost_nodes);
+}
+
 TEST_F(FailoverTest, AFailoverDoesNotCountAgainstLateness) {
   ScriptedCluster& cluster = start_cluster({.node_count = 8});
   isolate_nodes({5});
