@@ -20,8 +20,7 @@ early and unlimited. An eviction is late.
 **What failed.**
 
 - With the backlog alone, 1 of 300 seeds ended an epoch under overload: a rollback is one task, and outlasted the timeout before any backlog had formed.
-  The CPU time of tasks reduced those epochs, but that seed has a silence timeout of 68 ms and events of 5 ms. The overload profile now doubles
-  `failure_timeout`, which restores its former 120 to 300 ms of silence.
+  The CPU time of tasks reduced those epochs, and the overload profile then doubled `failure_timeout`, which hid [the cause](#stale-reports).
 - One relay does not join two faulty nodes without a common neighbor, and five nodes then evicted and readmitted one of them forever. Later searches use two.
 - A control node kept a suspicion from before its election, and evicted its predecessor after 180 ms. A failed probe from before an outage evicted restarted nodes.
 - Demotion alone made a zone loss cost 2.1 to 2.5 s in the simulator. Silent members left a log without a quorum until their eviction, and the coordinator
@@ -37,3 +36,24 @@ one run each had 178, 72 and 35 epochs, and a lag p99 of 1,444, 1,033 and 716 ms
 so each such epoch now lengthens the timeout.
 
 **Result.** In the scripted tests, two silent nodes of 14 add under 250 ms of lag, also with the coordinator, where the limit was 500 ms. So do five of 24.
+
+## Stale reports
+
+Without the doubled timeout, 30 of 183 overload seeds ended an epoch. **Long tasks were a wrong guess:** none took over 45 ms in six of those seeds. A peer reported a ping that was one heartbeat late,
+and got its reply just afterwards. The coordinator let the reported silence grow, so one probe of under 20 ms decided, which is a round trip between saturated nodes.
+
+| A probe must be unanswered for | Failed seeds |
+|---|---|
+| Three times the cluster's longest task. Rejected: one long task in 20 s would slow every failover. | 6 of 200 |
+| Four times the current task durations of its two ends | 15 of 300 |
+| **That, and for four fifths of the timeout unless the peer repeats its report** | 0 of 200 |
+
+## Zones
+
+- Only the silent nodes that blocked a log were evicted. The zone's other silent nodes replaced them, and blocked it again, under a timeout that the failed epoch had doubled.
+  All silent nodes are now evicted together, and no demotion starts while a log is blocked. A scripted loss of 28 of 32 nodes takes 332 ms instead of 1,082.
+- On 160 machines, two coordinators resigned when a zone returned. The reports of evicted nodes no longer count for that, nor do those during a coordinator's first recovery. This was not measured on machines.
+
+## What stays
+
+`join_check` guards the copy of a genesis. Relief is the only remedy for a full or stalled disk. The overload profile needs timeouts that grow. So none of them is deleted.

@@ -10,7 +10,11 @@ so it understates what an epoch costs. Each row is four seeds of 150 s, and incl
 | 80c0ee83 | 174/248/346 | 4.8% | 81-89 |
 | An LP moves to a quieter replica that has room | 174/241/333 | 4.2% | 78-87 |
 | Quiet nodes pass LPs on to make room; a health check waits 30 ms instead of 75; fewer epochs for returns | 174/229/315 | 3.3% | 69-83 |
+| A demotion needs [a repeated report](failure-detector.md#stale-reports); waves and updates are paced | 174/232/318 | 3.4% | 76-80 |
 
 **Why it works.** In the traces, the quarter of the machines that stalled most in 20 s had 46 to 77% of the stall time beyond 70 ms in the next 40 s.
 A demotion used only stalls of 150 ms, and left the LPs of a node that was demoted with its substitute, however noisy that was.
 Each node now measures its own waits for a CPU. The moves start no epoch of their own, and none goes to a busy node.
+
+**The target of 250 ms is missed.** In the third row, episodes of 60 to 200 ms above it are 61% of that time. Most of those examined are one primary's stall or failure: the lag of 174 ms grows until the
+silence timeout of 150 ms ends, and for a recovery of 20 to 150 ms. No choice of primaries avoids those of the churn, or a quiet machine's first stall. That needs the takeover of stage 2.

@@ -56,7 +56,7 @@ The profile is flat. Applying records takes 12% of a node's time for all five co
 - A tail could keep the packed remainder of a bulk step while its LP changed no state, and a speculative read then aborted (seed 308). The first live batch now unpacks it.
 - `CopyChecker` first reported lost last copies when all replicas were erased at once and a witness then discarded a segment on their earlier reports. That is beyond
   the fault model, and no protocol avoids it. The checker now stops there, and is stricter elsewhere: three other disks must have a deleted instant, or have lost it by a fault.
-- Its first version of that rule omitted the disk of a replaced machine that still runs (seed 450).
+- Its first version of that rule omitted the disk of a replaced machine that still runs (seed 450). Seed 407 of a16907fb had the same cause: that build passes it with only the checker corrected.
 
 `spec/recovery.pml` modeled the union and the prefetch, and is deleted. `spec/term.pml` models fencing and adoption. No model has the batch counts of
 a lagging tail, lost log records, or a witness's discarding; scripted tests, mutations and the simulator check those.

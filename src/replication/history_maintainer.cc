@@ -238,7 +238,8 @@ void HistoryMaintainer::expire_segments() {
   }
 }
 
-// The first call also erases the files that a damaged list does not name.
+// The first release of an LP also erases the files that a damaged list does not
+// name.
 void HistoryMaintainer::release_history() {
   for (const LpIndex lp : std::exchange(former_lps_, {}))
     replicas_.drop_replica(lp);
@@ -251,7 +252,10 @@ void HistoryMaintainer::release_history() {
            replica->replicated_interval.end_time() >=
                replica->tail.checkpoint.snapshot.time;
   });
-  if (std::exchange(has_released_, true) &&
+  const bool has_new_lp = std::erase_if(unreleased_lps_, [&](LpIndex lp) {
+                            return !std::ranges::binary_search(kept_lps, lp);
+                          }) > 0;
+  if (std::exchange(has_released_, true) && !has_new_lp &&
       std::ranges::includes(kept_lps, segments_.list_lps())) {
     return;
   }

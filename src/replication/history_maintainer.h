@@ -84,6 +84,8 @@ class HistoryMaintainer {
   // For the first segment of each named range, see find_span_begin.
   std::map<SegmentId, SegmentIndex> span_begins_;
   std::vector<std::string> warnings_;
+  // Those of witness_lps_ that each release has kept.
+  std::vector<LpIndex> unreleased_lps_ = witness_lps_;
   bool has_released_ = false;
   // The position of the current pass over the missing segments.
   std::size_t lp_position_ = 0;
