@@ -36,6 +36,7 @@ void PeerMonitor::record_reply(NodeIndex peer) {
     watch->second.reply_time = context_.get_running_time();
     watch->second.wait_start_time.reset();
     watch->second.is_reported = false;
+    watch->second.is_confirmed = false;
   }
 }
 
@@ -71,6 +72,11 @@ void PeerMonitor::tick(bool is_disk_full, bool is_slow) {
     const std::optional<Duration> duration = check_peer(peer, watch);
     if (!duration) continue;
     if (!std::exchange(watch.is_reported, true)) next_report_time_ = 0;
+    if (*duration >= context_.get_silence_timeout() -
+                         context_.get_heartbeat_interval() &&
+        !std::exchange(watch.is_confirmed, true)) {
+      next_report_time_ = 0;
+    }
     pb::FailureReport::Silence& silence = *report.add_silences();
     silence.set_node(peer);
     silence.set_duration(*duration);

@@ -56,6 +56,8 @@ class PeerMonitor {
     std::optional<Time> wait_start_time = std::nullopt;
     Time silence_start_time = 0;
     bool is_reported = false;
+    // A report has had the silence that a demotion requires.
+    bool is_confirmed = false;
     bool is_neighbor = false;
     // It is watched only until it answers one ping.
     bool is_probe = false;
