@@ -49,8 +49,11 @@ absl::Status ReplicaServer::adopt_target(const pb::RecoveryTarget& target) {
         fmt::format("node {} has restarted", context_.node.get_index()));
   }
   if (!begin_epoch(target.epoch())) return get_epoch_error(target.epoch());
-  TWINWARP_RETURN_IF_ERROR(
-      context_.node.versions.record_switches(target.switches()));
+  // An active epoch may have added a switch to those with which it started.
+  if (target.epoch() != active_epoch_) {
+    TWINWARP_RETURN_IF_ERROR(
+        context_.node.versions.record_switches(target.switches()));
+  }
   replicas_.assign_missing_ids();
   return absl::OkStatus();
 }

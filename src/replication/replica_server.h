@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <functional>
 #include <map>
+#include <optional>
 
 #include "replication/member_sync.h"
 
@@ -18,6 +19,8 @@ class ReplicaServer {
   // Ends all epochs before `epoch` on this node. Returns false if a later one
   // has begun.
   bool begin_epoch(std::uint64_t epoch);
+  // Requires: this node has recorded the switches with which `epoch` started.
+  void record_activation(std::uint64_t epoch) { active_epoch_ = epoch; }
 
  private:
   struct ServedTail {
@@ -38,6 +41,7 @@ class ReplicaServer {
   const ReplicaContext context_;
   ReplicaStore& replicas_ = context_.replicas;
   const std::function<void()> on_fenced_;
+  std::optional<std::uint64_t> active_epoch_;
   // Of the current epoch, by the first LP of each log.
   std::map<LpIndex, MemberSync> syncs_;
   // By TailRequest.copy_id.

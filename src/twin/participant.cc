@@ -217,6 +217,7 @@ void Participant::handle_directive(pb::Directive& directive) {
     const bool was_active = epoch->is_active();
     epoch->handle_directive(directive);
     if (!was_active) {
+      replica_server_.record_activation(directive.epoch());
       state_.view.is_connected = true;
       context_.network.get_disk_owners().adopt_table(next_disk_owners_);
       context_.record_members(state_.view.configuration);

@@ -111,6 +111,22 @@ TEST_F(QuorumLogTest, ABrokenConnectionIsRepairedByRetransmission) {
   EXPECT_EQ(read_status(0).configuration().epoch(), epoch);
 }
 
+TEST_F(QuorumLogTest, AMemberCatchesUpWhileASwitchIsPending) {
+  ScriptedCluster& cluster = start_ten_nodes();
+  ASSERT_TRUE(write_reading(0, 0, 10 * kSecond));
+  const auto chosen = start_future<pb::VersionSwitch>([&](const auto& done) {
+    cluster.get_service(0).apply_revision(create_revision(0, "edit"), done);
+  });
+  ASSERT_TRUE(cluster.wait_for_result(chosen).ok());
+  cluster.run_for(200 * kMillisecond);
+  cluster.get_network().cut_lane(kLp, 9, Lane::kLive);
+  ASSERT_TRUE(write_reading(kLp, kLp));
+  cluster.get_service(kLp).get_messenger().reset_link(9);
+  cluster.get_network().heal_links();
+  cluster.run_for(50 * kMillisecond);
+  EXPECT_EQ(count_tail_readings(9), 1);
+}
+
 TEST_F(QuorumLogTest, AMemberBehindTheRetainedRecordsCopiesTheTail) {
   ScriptedCluster& cluster = start_ten_nodes(8 << 20);
   const std::uint64_t epoch = read_status(0).configuration().epoch();

@@ -124,4 +124,10 @@ MUTATIONS = [
         "context_.node.versions.record_switches(target.switches())",
         "MUTANT ? absl::OkStatus() : ORIGINAL",
     ),
+    Mutation(
+        "refuse_sync_while_a_switch_is_pending",
+        "replication/replica_server.cc",
+        "target.epoch() != active_epoch_",
+        "ORIGINAL || MUTANT",
+    ),
 ]
