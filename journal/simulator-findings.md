@@ -276,3 +276,16 @@ The same run had three more failures, so 6 of its 100,000 seeds failed.
 In 120073487, with a `memory_budget` of 1 MiB, each wave waited about 300 ms for node 0, and GVT advanced at 0.38 times real time.
 The bulk step from 11.98 s to 24.09 s was shorter than two parts of 7.96 s, so it was not split. With a longer deadline, as an experiment,
 commit reached the target after 65 s, and all other checks passed. We did not isolate the effect of the budget: another one changes the seed's faults.
+
+## Fresh seeds of format 5
+
+About 20,000 seeds ran on eight successive builds, an eighth of them with zones. None showed a wrong answer or a loss.
+
+| Seed | Failure | Cause |
+|---|---|---|
+| 23005159 | Commit stopped for good. | A primary names the switches with which its epoch started. Members that had since recorded a plant edit refused that list, so none could catch up, and the log lost its quorum. |
+| 23003092 | A cold start never ended its health check. | Each return of a node in a crash loop restarted the wait for an absent one. No scripted test has this yet. |
+| 24001921, with zones | A damaged file stayed on a witness. | Its list was lost too, and only an epoch's first release erased unlisted files. No scripted test has this yet. |
+| 23000042 | Drains took the lag past 2 s. | Open. The remaining nodes were short of their `memory_budget` of 1 MiB. |
+
+Any change of timing changes a seed's run, so these reproduce only on the builds that found them.
