@@ -60,7 +60,8 @@ absl::Status parse_sensitivity(const plant::PlantDefinition& plant,
   const auto parameter = plant::find_name<plant::Parameter>(
       plant::kParameterNames, fields.parse_string("parameter").value_or(""));
   if (!parameter || parameter <= plant::Parameter::kStopFor ||
-      parameter >= plant::Parameter::kWatch)
+      (parameter >= plant::Parameter::kWatch &&
+       parameter < plant::Parameter::kRepairPriority))
     fields.refuse_field("parameter", "a parameter such as \"cycle_time\"");
   if (question.value("value", json()).is_null())
     fields.refuse_field("value", "a value such as \"*0.9\"");

@@ -84,6 +84,17 @@ absl::Status check_repeated_columns(
   return absl::OkStatus();
 }
 
+// A date without the time of day in another column would mean the day's end.
+absl::Status check_due_columns(const CsvHeader& header) {
+  const auto date = header.find_column({"due_date", "due"});
+  const auto time = header.find_column({"due_time"});
+  if (!date || !time) return absl::OkStatus();
+  return absl::InvalidArgumentError(fmt::format(
+      "{}: is part of the due time, and so is column {}; combine them in one "
+      "column, or start the name of one with # to ignore it",
+      header.describe_cell(header.row.number, *time), format_column(*date)));
+}
+
 // An unknown column may be a missing attribute under another name.
 absl::Status check_other_columns(
     const CsvHeader& header, const std::map<std::string, std::size_t>& columns,
@@ -240,6 +251,7 @@ absl::StatusOr<nlohmann::json> parse_order_csv(std::string_view text,
   const ConstraintColumns constraints = find_constraint_columns(header);
   TWINWARP_RETURN_IF_ERROR(
       check_repeated_columns(header, columns, constraints));
+  TWINWARP_RETURN_IF_ERROR(check_due_columns(header));
   TWINWARP_RETURN_IF_ERROR(check_other_columns(header, columns, constraints));
   nlohmann::json orders = nlohmann::json::array();
   absl::Status status;

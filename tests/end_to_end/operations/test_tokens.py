@@ -1,5 +1,6 @@
 """Cluster-wide tokens, their areas, and the audit log."""
 
+import contextlib
 import json
 import shutil
 import signal
@@ -286,3 +287,30 @@ def test_cluster_without_tokens_has_an_audit_log(cluster):
     output = run_twinwarp("query", "--audit", "--url", cluster.urls[3]).stdout
     entry = json.loads(output.splitlines()[-1])
     assert (entry["token"], entry["path"]) == (None, "/v1/sources/gateway")
+
+
+def run_upgrade_requests_in_an_outage(cluster, methods):
+    """Sends them to node 5, which is no voter, and returns those with an entry."""
+    for node in range(5):
+        cluster.kill_node(node)
+    for method in methods:
+        response = cluster.send_request(method, "/v1/node/upgrade?id=7", node=5)
+        if response.status not in (200, 204):
+            raise RuntimeError(f"{method} has status={response.status}")
+    for node in range(5):
+        cluster.start_node(node)
+    cluster.send_until_decided("DELETE", "/v1/sources/gateway", node=5)
+
+    def list_recorded_methods():
+        lines = cluster.send_until_decided("GET", "/v1/audit").body.splitlines()
+        entries = map(json.loads, lines)
+        return [x["method"] for x in entries if x["path"] == "/v1/node/upgrade"]
+
+    with contextlib.suppress(TimeoutError):
+        wait_until(lambda: list_recorded_methods() == methods, timeout=10)
+    return list_recorded_methods()
+
+
+def test_request_in_an_outage_is_recorded_afterwards(start_cluster):
+    cluster = start_cluster(plant=PLANT, node_count=6)
+    assert run_upgrade_requests_in_an_outage(cluster, ["PUT"]) == ["PUT"]

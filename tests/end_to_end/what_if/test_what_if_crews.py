@@ -42,6 +42,28 @@ def test_stations_behind_the_full_rack_come_first(start_cluster):
             Client(cluster.url).submit_scenario("1h", [change])
 
 
+def test_sensitivity_ranks_the_repair_priorities(start_cluster):
+    objects = [{"name": "team", "type": "crew", "count": 1}]
+    for name, cycle_time in (("a", "60s"), ("b", "10s"), ("c", "60s")):
+        station = {"name": name, "type": "station", "cycle_time": cycle_time}
+        objects += [
+            {"name": f"{name}-in", "type": "source", "next": [name]},
+            station | {"repair_crew": "team", "next": [f"{name}-out"]},
+            {"name": f"{name}-out", "type": "sink"},
+        ]
+    cluster = start_cluster(plant={"format": 1, "objects": objects}, node_count=1)
+    result = run_scenario(
+        ApiClient(cluster),
+        horizon="4h",
+        replications=1,
+        changes=[THREE_REPAIRS],
+        sensitivity={"parameter": "repair_priority", "value": 1},
+    )["result"]
+    # With b before a, 30 minutes yield 180 jobs instead of 30.
+    best = result["sensitivity"][0]
+    assert (best["object"], best["gain"]["mean"]) == ("b", pytest.approx(150, abs=2))
+
+
 def test_spreadsheet_declares_a_crew(tmp_path):
     columns = ["name", "type", "count", "cycle_time", "repair_crew", "next"]
     rows = [

@@ -106,6 +106,9 @@ def test_live_orders_in_every_interface(start_cluster, tmp_path):
     first, second, third = client.list_orders()[:3]
     assert "due" not in first and second["due"].startswith("2099-01-11T23:59:59.")
     assert parse_time(third["due"]) == due_times[2]
+    table.write_text("id,seq,model,color,Due date,Due time\nV2,2,,,2099-01-11,14:00\n")
+    refusal = run_twinwarp("orders", "--url", cluster.url, table, check=False).stderr
+    assert "column F (Due time): is part of the due time, and so is column E" in refusal
     for due in ("14:00", 1799042400, "2200-01-01", "soon", True):
         with pytest.raises(ApiError, match=r"orders\[0\].due"):
             client.submit_orders(create_orders([due]))
