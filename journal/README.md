@@ -126,6 +126,7 @@ describes the code of its time. The [docs](../docs) describe the present.
 - [The content of a section, and the identity of its parts](section-contents.md)
 - [Readers after outages and bad reads](reader-sequences.md)
 - [Errors of content that accumulate](content-drift.md)
+- [Estimates and repaints from readers](reader-estimates.md)
 - [Saturated lines, and queues on the wrong side of them](saturated-lines.md)
 - [The output of a sink with a reader](sink-reader.md)
 - [PLC restarts, outages and clock offsets](plc-faults.md)

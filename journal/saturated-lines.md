@@ -40,6 +40,8 @@ Discarding observations whenever a saturated line precedes hid a line that is re
 
 ## Not solved
 
+[A later change](reader-estimates.md) addressed the first and the last of these.
+
 - With counters alone, the surplus of sampled repaints moves to the section before, and not through the loop. The content error rose from 38 to 47% in paint-shop-1,
   and from 20 to 34% in paint-shop-2. It fell from 40 to 34% in paint-shop-3.
 - If the lanes are over 5% slower than modeled, or another line is as slow, no line is saturated. With readers and counters, paint-shop-2 keeps an error of 39%, from 60%.

@@ -17,5 +17,8 @@ slots in between, is a lower bound of the jobs. A reader that is released gets b
 
 **Wrong guess.** We suspected sightings of parts that had counted already. Subtracting those changed one plant.
 
-**Not solved.** In one of the rest the reader never reports. In four, surplus bodies with real IDs are presumed to have passed unread.
-Three were not traced; in the worst (seed 2239) 153 parts pass for 53 sightings, and 114 count.
+**Contradicted readers.** Ten forced parts released the reader, and the jobs then followed the model: 114 for 53 sightings in seed 2239, and 538 too many
+in seed 199 after an unrelated change. Such a reader now stays reliable until it has been silent for ten of its mean intervals.
+
+**Not solved.** Seven of the 4,000 plants have 4 to 15 jobs too many (seeds 1429, 1463, 2233, 2627, 2707, 3031 and 3083). They were not traced again.
+Earlier, the reader never reported in one, and in four, surplus bodies with real IDs were presumed to have passed unread.

@@ -373,6 +373,7 @@ std::vector<Reading> create_fork_readings(const PlantDefinition& definition,
     if (object.parameters.mtbf.mean > 0 || object.has_body_id_sensor ||
         object.has_fault_sensor ||
         view.get_core().has_tracking_flag(kIsTracked) ||
+        view.get_core().has_tracking_flag(kIsInLine) ||
         view.get_core().has_tracking_flag(kHasOrders) ||
         view.get_core().has_condition(kHasActiveSensor | kHasOverrides |
                                       kIsRevised)) {

@@ -153,6 +153,9 @@ ParameterEstimates estimate_parameters(const ObjectDefinition& object,
 
 void end_estimation(Step& step, bool uses_estimates) {
   step.erase_all_records<PeakContentRecord>();
+  step.erase_all_records<SectionQueueRecord>();
+  step.erase_all_records<LineRecord>();
+  step.erase_all_records<LineMemberRecord>();
   if (step.get_view().find_record<ObservationRecord>() == nullptr) return;
   const Duration cycle_time = step.get_parameters().process_time.mean;
   const Distribution mtbf = step.get_parameters().mtbf;
@@ -160,8 +163,6 @@ void end_estimation(Step& step, bool uses_estimates) {
       estimate_parameters(step.get_object(), step.get_view());
   step.erase_all_records<ObservationRecord>();
   step.erase_all_records<OutcomesRecord>();
-  step.erase_all_records<LineRecord>();
-  step.erase_all_records<LineMemberRecord>();
   step.erase_all_records<LineNeighborRecord>();
   step.erase_all_records<PlannedStopRecord>();
   step.erase_all_records<FaultObservationRecord>();

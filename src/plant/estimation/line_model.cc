@@ -236,7 +236,12 @@ double compute_neighbor_interval(const Step& step, const LineNeighbor& entry,
 }  // namespace
 
 LineModel simulate_line(const Step& step, const LineRecord& line) {
-  LineModel model = {list_line_members(step)};
+  return simulate_line_members(step, line, list_line_members(step));
+}
+
+LineModel simulate_line_members(const Step& step, const LineRecord& line,
+                                std::vector<LineModel::Member> members) {
+  LineModel model = {std::move(members)};
   LinePace& pace = model.pace;
   std::vector<LineStage> stages(model.members.size());
   std::vector<LineStage*> stages_with_slots;

@@ -16,6 +16,8 @@ struct LineModel {
     ObjectIndex object = 0;
     // How long it can stop without delaying a count.
     double slack_time = 0;
+    // The share of the counts that its stop delays.
+    double flow_share = 1;
   };
 
   // From the counter's station up to the first station.
@@ -25,6 +27,9 @@ struct LineModel {
 
 // Simulates the line of this counter for the parts in `line`.
 LineModel simulate_line(const Step& step, const LineRecord& line);
+// Likewise for any `members` in series, of which the first has a slot.
+LineModel simulate_line_members(const Step& step, const LineRecord& line,
+                                std::vector<LineModel::Member> members);
 
 // Returns the mean cycle time of the parts in `line` over that without a
 // variant.

@@ -10,6 +10,8 @@
 #include "plant/estimation/line_model.h"
 #include "plant/estimation/neighbor_queries.h"
 #include "plant/estimation/observations.h"
+#include "plant/estimation/section_model.h"
+#include "plant/estimation/section_queue.h"
 #include "plant/resources/failure_times.h"
 #include "plant/tracking/saturation.h"
 #include "plant/tracking/tracking_hooks.h"
@@ -34,9 +36,12 @@ constexpr double kPaceTolerance = 1.02;
 // Bounds the search for the counters around a changed object.
 constexpr std::size_t kMaxCounterSearchSize = 512;
 
+constexpr double kFullShare = 255;
+
 struct SurveyMessage {
   MessageKind kind = MessageKind::kSurvey;
-  std::uint8_t reserved = 0;
+  // 1 minus LineModel::Member::flow_share, in units of 1 / kFullShare.
+  std::uint8_t bypass_share = 0;
   // See FaultObservationRecord::line_repair_count.
   std::uint16_t repair_count = 0;
   LineFactors factors;
@@ -149,16 +154,20 @@ LineSurvey describe_object(const Step& step, const SurveyMessage& message) {
       .repair_count = static_cast<float>(record.repair_time /
                                          static_cast<double>(mttr.mean)),
       .repair_sample_count = static_cast<float>(faults.repair_count)};
-  if (faults.is_reporting != 0) return survey;
-  const double work_time =
-      step.is_station() && !step.get_object().is_device()
-          ? static_cast<double>(record.cycle_time) * record.line.cycle_time
-          : 1;
+  // The other lanes go on, so that a failure only lengthens the intervals.
+  const bool is_lane = message.bypass_share > 0;
+  const double flow_share = 1 - message.bypass_share / kFullShare;
+  if (faults.is_reporting != 0 && !is_lane) return survey;
+  const double work_time = step.is_station() && !step.get_object().is_device()
+                               ? static_cast<double>(record.cycle_time) *
+                                     record.line.cycle_time * flow_share
+                               : 1;
   const auto samples = draw_moment_samples(mttr);
   const double rate = work_time / mtbf / samples.size();
   for (const double repair_time : samples) {
-    const double delay = std::max(repair_time - message.slack_time, 0.0);
-    const bool is_stop = delay > message.max_delay;
+    const double delay =
+        flow_share * std::max(repair_time - message.slack_time, 0.0);
+    const bool is_stop = !is_lane && delay > message.max_delay;
     if (is_stop) survey.expected_stop_count += static_cast<float>(rate);
     (is_stop ? survey.expected_stop_time : survey.expected_delay) +=
         static_cast<float>(rate * delay);
@@ -247,7 +256,8 @@ void close_count_window(const Step& step, LineRecord& line) {
   };
   const LineSurvey& survey = line.survey;
   add_sums(line.intervals,
-           is_representative(window, line.pace)
+           !step.get_object().has_completion_sensor ||
+                   is_representative(window, line.pace)
                ? ObservedRatio{window.job_count, window.job_time,
                                window.job_count * line.pace.mean_interval}
                : ObservedRatio{});
@@ -410,14 +420,15 @@ double compute_stop_threshold(const LineRecord& line) {
                   1.5 * pace.max_interval);
 }
 
-void start_survey(Step& step) {
-  const LineModel model =
-      simulate_line(step, *step.get_view().find_record<LineRecord>());
+void start_survey(Step& step, const LineModel& model) {
   step.erase_all_records<LineMemberRecord>();
   auto& line = step.upsert_record<LineRecord>();
   line.pace = model.pace;
+  // A section has no uncounted neighbors.
   const LineNeighbors neighbors =
-      account_for_neighbor_changes(step, model, line);
+      step.get_object().has_completion_sensor
+          ? account_for_neighbor_changes(step, model, line)
+          : LineNeighbors{};
   step.get_view().visit_records<LineNeighborRecord>(
       [&](ObjectIndex, const LineNeighborRecord& record) {
         step.modify_record(&record).slowest = record.current;
@@ -432,6 +443,8 @@ void start_survey(Step& step) {
       std::max(compute_stop_threshold(line) - line.estimated_interval, 0.0));
   for (const LineModel::Member& member : model.members) {
     message.slack_time = static_cast<float>(member.slack_time);
+    message.bypass_share = static_cast<std::uint8_t>(
+        std::lround(kFullShare * (1 - member.flow_share)));
     step.send_message(member.object, 0, message);
     for (const ObjectIndex device :
          step.get_plant().objects[member.object].devices)
@@ -448,7 +461,9 @@ void start_survey(Step& step) {
 // A gap or a queue takes about two jobs to pass each station.
 void mark_uneven(LineRecord& line) {
   line.uneven_count =
-      static_cast<std::uint8_t>(2 * std::max(line.pace.station_count, 1U) - 1);
+      std::max(line.uneven_count,
+               static_cast<std::uint8_t>(
+                   2 * std::clamp(line.pace.station_count, 1U, 128U) - 1));
 }
 
 void account_for_disturbance(const Step& step, const LineMemberRecord& member,
@@ -529,17 +544,15 @@ void update_line_backlog(double interval, LineRecord& line) {
           : 0;
 }
 
-}  // namespace
-
-void observe_count(Step& step, std::int64_t increase, bool is_continuous) {
-  const Core core = step.get_core();
-  const bool is_blocked = !has_space(step);
-  const bool is_measurable = is_continuous && !step.has_condition(kOffShift);
-  auto& line = step.upsert_record<LineRecord>();
-  CountWindow& window = line.window;
+// Returns the time on shift since the previous count, and accounts for the
+// disturbances in it.
+double measure_count_interval(const Step& step, std::int64_t increase,
+                              LineRecord& line) {
   const Time clock =
       step.get_time() -
-      core.activity_times[static_cast<std::size_t>(Activity::kOffShift)];
+      step.get_view()
+          .get_core()
+          .activity_times[static_cast<std::size_t>(Activity::kOffShift)];
   const auto interval =
       static_cast<double>(clock - std::exchange(line.clock, clock));
   const bool is_above_median =
@@ -547,11 +560,22 @@ void observe_count(Step& step, std::int64_t increase, bool is_continuous) {
   line.typical_interval =
       std::max(line.typical_interval * (is_above_median ? 1.05 : 0.95),
                line.pace.mean_interval);
-  line.was_blocked |= is_blocked;
   step.get_view().visit_records<LineMemberRecord>(
       [&](ObjectIndex, const LineMemberRecord& member) {
         account_for_disturbance(step, member, line);
       });
+  return interval;
+}
+
+}  // namespace
+
+void observe_count(Step& step, std::int64_t increase, bool is_continuous) {
+  const bool is_blocked = !has_space(step);
+  const bool is_measurable = is_continuous && !step.has_condition(kOffShift);
+  auto& line = step.upsert_record<LineRecord>();
+  CountWindow& window = line.window;
+  const double interval = measure_count_interval(step, increase, line);
+  line.was_blocked |= is_blocked;
   if (is_measurable) add_count_interval(step, interval, increase, line);
   std::optional<CountInterval> rating;
   if (is_measurable && increase == 1 && line.pace.mean_interval > 0) {
@@ -566,7 +590,7 @@ void observe_count(Step& step, std::int64_t increase, bool is_continuous) {
   query_line_neighbors(step);
   if (increase > 1) ++window.multiple_increase_count;
   if (++window.reading_count == kSurveyJobCount || line.time == kMinTime)
-    start_survey(step);
+    start_survey(step, simulate_line(step, line));
   if (rating && observe_count_interval(step, *rating)) {
     LineRecord& record = step.upsert_record<LineRecord>();
     record.intervals = record.stops = record.repairs = {};
@@ -574,12 +598,40 @@ void observe_count(Step& step, std::int64_t increase, bool is_continuous) {
   }
 }
 
-void observe_counted_job(Step& step) {
+void observe_sighting(Step& step, bool is_continuous) {
+  if (!surveys_section(step)) return;
+  const double mean_interval =
+      step.upsert_record<LineRecord>().pace.mean_interval;
+  const bool has_own_pace =
+      mean_interval > 0 && observe_section_queue(step, mean_interval);
+  const bool is_measurable = is_continuous && !step.has_condition(kOffShift);
+  auto& line = step.upsert_record<LineRecord>();
+  const double interval = measure_count_interval(step, 1, line);
+  if (interval >= compute_stop_threshold(line)) {
+    // A stop itself causes the queue, so it is no fair sample. The lines behind
+    // the slowest one then make up for it at their own pace.
+    line.uneven_count = kSurveyJobCount;
+  } else if (has_own_pace && is_measurable) {
+    add_count_interval(step, interval, 1, line);
+    line.window.exposed_job_count = 0;
+  }
+  if (line.uneven_count > 0) --line.uneven_count;
+  if (!has_space(step) || !is_measurable) mark_uneven(line);
+  query_line_neighbors(step);
+  if (++line.window.reading_count < kSurveyJobCount && line.time != kMinTime)
+    return;
+  const SectionModel model = simulate_section(step, line);
+  step.upsert_record<SectionQueueRecord>().limit_distance =
+      model.limit_distance;
+  start_survey(step, model.line);
+}
+
+void observe_counted_part(Step& step, std::uint32_t position) {
   const auto* const found = step.get_view().find_record<LineRecord>();
   if (found == nullptr) return;
   LineRecord& line = step.modify_record(found);
-  line.variants[line.next_part_index] = step.get_slot(0).part.variant;
-  line.colors[line.next_part_index] = step.get_slot(0).part.color;
+  line.variants[line.next_part_index] = step.get_slot(position).part.variant;
+  line.colors[line.next_part_index] = step.get_slot(position).part.color;
   line.next_part_index = (line.next_part_index + 1) % kSurveyJobCount;
 }
 
@@ -643,6 +695,8 @@ void handle_estimation_message(Step& step, const Event& event) {
   } else if (message.kind == MessageKind::kNeighborDownShare) {
     step.upsert_record<NeighborDownShareRecord>(event.sender) =
         event.payload.decode<DownShareMessage>().record;
+  } else if (is_section_probe(event)) {
+    handle_section_probe(step, event);
   } else if (handle_neighbor_query(step, event)) {
     mark_uneven(step.upsert_record<LineRecord>());
   }

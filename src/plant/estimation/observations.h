@@ -38,6 +38,8 @@ void leave_line(Step& step);
 // Called when a counter or a completion bit reports `increase` jobs, before
 // they end. `is_continuous` is whether it has reported the job before them.
 void observe_count(Step& step, std::int64_t increase, bool is_continuous);
+// Likewise for a reader that reports a part.
+void observe_sighting(Step& step, bool is_continuous);
 // Handles kSupplyQuery, kSurvey, kSurveyReply, kLineStatus, kNeighborStatus and
 // kNeighborDownShare.
 void handle_estimation_message(Step& step, const Event& event);

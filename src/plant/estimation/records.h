@@ -181,8 +181,9 @@ struct ObservedRatio {
   double expected_sum = 0;
 };
 
-// On a station with a counter or a completion bit. The kind 72 is its
-// counterpart of model version 3, which nothing reads.
+// On a station with a counter or a completion bit, and on a reader that surveys
+// its section. The kind 72 is its counterpart of model version 3, which nothing
+// reads.
 struct LineRecord {
   static constexpr RecordKind kKind = RecordKind::kLine;
 
@@ -257,6 +258,24 @@ struct PeakContentRecord {
 
   // The decaying maximum of the loans, or of the parts in those stores.
   double content = 0;
+};
+
+// Beside the LineRecord of a reader; see plant/estimation/section_queue.h.
+struct SectionQueueRecord {
+  static constexpr RecordKind kKind = RecordKind::kSectionQueue;
+
+  std::uint64_t sighting_count = 0;
+  // Up to this `sighting_count`, the next section's queue may block the reader.
+  std::uint64_t congestion_end_count = 0;
+  // See SectionModel.
+  std::uint32_t limit_distance = 0;
+  // The replies to the last probe: all waiting parts, and those behind the
+  // slowest line.
+  std::uint32_t waiting_count = 0;
+  std::uint32_t misplaced_count = 0;
+  // Whether the reader's object has lacked space since the last probe.
+  std::uint16_t was_blocked = 0;
+  std::uint16_t has_supply = 0;
 };
 
 // On an object with the flag kIsInLine.

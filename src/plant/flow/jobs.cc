@@ -218,7 +218,7 @@ void end_job(AnyStep auto& step, Verdict verdict) {
     await_verdict(step);
   }
   if (step.kIsGeneral && step.get_object().has_completion_sensor) {
-    observe_counted_job(step);
+    observe_counted_part(step, 0);
     count_completion(step, verdict != Verdict::kNone);
   }
 }

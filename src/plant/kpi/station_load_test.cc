@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "plant/testing/test_plant.h"
@@ -69,6 +70,15 @@ TEST(StationLoadTest, StationsThatStoresDecoupleAreNotTheBottleneck) {
   TestPlant plant(read_example("car-plant"), Mode::kForecast);
   EXPECT_EQ(plant.measure_until(14 * kDay).plant.bottleneck,
             plant.get_definition().find_object("framing-5"));
+}
+
+// Known issue: In a balanced plant, `bottleneck` can name the wrong station.
+TEST(StationLoadTest, OneShiftOfABalancedPlantGivesItsBottleneck) {
+  TestPlant plant(read_example("car-plant"), Mode::kForecast);
+  const auto bottleneck = plant.measure_until(8 * kHour).plant.bottleneck;
+  EXPECT_NONFATAL_FAILURE(
+      EXPECT_EQ(bottleneck, plant.get_definition().find_object("framing-5")),
+      "");
 }
 
 }  // namespace

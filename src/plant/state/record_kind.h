@@ -86,6 +86,7 @@ enum class RecordKind : std::uint16_t {
   kNeighborDownShare = 86,
   kPeakContent = 87,
   kCounterPace = 88,
+  kSectionQueue = 89,
   kOrderBlock = 90,
   kOrderSource = 91,
   kPitch = 92,

@@ -90,6 +90,10 @@ TEST(DriftTest, SilentLevelsWithdrawShippedBodies) {
   check_repaint_loop({"in", "a", "b"}, /*has_levels=*/true);
 }
 
+TEST(DriftTest, ReaderOfOneLaneWithdrawsShippedBodies) {
+  check_repaint_loop({"in", "a"}, /*has_levels=*/false);
+}
+
 // Every tenth body leaves the line unseen before the store.
 TEST(DriftTest, LevelSetsTheContentWhateverTheIds) {
   TestPlant twin(format_series(

@@ -248,6 +248,47 @@ bool has_sensor_kind(const PlantDefinition& plant,
   });
 }
 
+// Whether a sensor reports the parts that `inspection` sends to repair.
+bool is_rework_reported(const PlantDefinition& plant, ObjectIndex inspection) {
+  const ObjectDefinitions& objects = plant.objects;
+  const auto is_branch_gate = [&](ObjectIndex index) {
+    return objects[index].is_in_side_branch && has_gate(objects[index]);
+  };
+  return has_sensor_kind(plant, objects[inspection], SensorKind::kVerdict) ||
+         std::ranges::any_of(
+             collect_reachable_objects(
+                 objects, {objects[inspection].outputs.back().peer},
+                 &ObjectDefinition::outputs,
+                 [](const ObjectDefinition& object, const Link&) {
+                   return object.is_in_side_branch;
+                 }),
+             is_branch_gate);
+}
+
+// Adds the rework output of an inspection if nothing else can change the order
+// of the bodies between `reader` and the previous one.
+void add_rework_exit(PlantDefinition& plant, ObjectIndex reader) {
+  ObjectDefinitions& objects = plant.objects;
+  std::optional<GateDependent> exit;
+  ObjectIndex index = reader;
+  for (std::size_t length = 0; length < kMaxSectionSize; ++length) {
+    const Link* const input = find_only_input(objects[index]);
+    if (input == nullptr) return;
+    index = input->peer;
+    const ObjectDefinition& object = objects[index];
+    if (object.count_regular_outputs() > 1 || object.parameters.batch_size > 1)
+      return;
+    if (object.has_rework_output) {
+      if (exit || is_rework_reported(plant, index)) return;
+      exit = {index,
+              static_cast<std::uint16_t>(object.count_regular_outputs())};
+    }
+    if (!object.has_body_id_sensor) continue;
+    if (exit) objects[reader].gate_dependents.push_back(*exit);
+    return;
+  }
+}
+
 Section measure_section(const PlantDefinition& plant, ObjectIndex end) {
   const ObjectDefinitions& objects = plant.objects;
   Section section = {.is_between_gates = precedes_gates(objects, end, false),
@@ -501,6 +542,7 @@ void find_gate_dependents(PlantDefinition& plant) {
       add_branch_starts(objects, index);
     } else {
       find_partly_gated_split(objects, index);
+      if (object.has_body_id_sensor) add_rework_exit(plant, index);
     }
   }
   for (ObjectIndex index = 0; index < objects.size(); ++index) {

@@ -515,6 +515,7 @@ void apply_gate_reading(Step& step, const SensorDefinition& sensor,
          find_closed_gate(step.get_view(), kReaderGate) == nullptr)) {
       start_pacing(step);
     }
+    if (kind == kReaderGate) observe_sighting(step, gate.is_closed());
     report_idle_branch(step, kind);
     count_increase(step, kind);
   } else if (gate.status != GateStatus::kContradicted) {
@@ -564,6 +565,9 @@ void count_passage(Step& step, PartId id) {
   limit_passages(step,
                  gate != nullptr ? kMaxPassageCount : kMaxInitialPassageCount);
   step.append_record(PassageRecord{id, is_forced});
+  if (!step.get_object().has_completion_sensor &&
+      step.get_core().part_count > 0)
+    observe_counted_part(step, step.get_core().part_count - 1);
   if (is_forced) count_contradiction(step, kReaderGate);
 }
 
@@ -662,12 +666,15 @@ void notify_gate_dependents(Step& step) {
   const StateView state = step.get_view();
   const bool has_completions = find_closed_gate(state, kCompletionGate);
   const bool has_sightings = find_closed_gate(state, kReaderGate);
+  const bool has_branch_counts =
+      has_completions && step.get_object().is_in_side_branch;
   for (const GateDependent& dependent : step.get_object().gate_dependents) {
     if (dependent.is_reader) continue;
     step.send_message(dependent.object, 0,
                       {.kind = MessageKind::kGateStatus,
-                       .flag = has_completions ||
-                               (has_sightings && dependent.output != kNoIndex),
+                       .flag = dependent.output == kNoIndex
+                                   ? has_completions
+                                   : has_sightings || has_branch_counts,
                        .link = dependent.output});
   }
 }

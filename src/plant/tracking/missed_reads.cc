@@ -7,6 +7,7 @@
 #include "plant/tracking/contents.h"
 #include "plant/tracking/directory.h"
 #include "plant/tracking/gates.h"
+#include "plant/tracking/saturation.h"
 
 namespace twinwarp::plant {
 namespace {
@@ -48,6 +49,26 @@ bool consume_duplicate(Step& step) {
 
 std::int64_t count_sightings(const Step& step) {
   return step.get_view().copy_record<GateRecord>(kReaderGate).sensor_count;
+}
+
+// Returns the inspection whose rework alone changes the order of the bodies
+// before this reader, or kNoObject.
+ObjectIndex find_rework_exit(const Step& step) {
+  if (step.get_object().is_in_side_branch) return kNoObject;
+  for (const GateDependent& dependent : step.get_object().gate_dependents) {
+    if (dependent.output != kNoIndex) return dependent.object;
+  }
+  return kNoObject;
+}
+
+// Whether `holder` is on the single path from the previous reader to this one.
+bool is_on_main_path(const Step& step, ObjectIndex holder) {
+  const ObjectDefinitions& objects = step.get_plant().objects;
+  for (ObjectIndex index = step.get_index(); index != holder;) {
+    index = find_only_input(objects[index])->peer;
+    if (objects[index].has_body_id_sensor) return index == holder;
+  }
+  return true;
 }
 
 // Whether the order is fixed, and `excluded` is not on the way to this reader.
@@ -163,9 +184,25 @@ void record_overtaking(Step& step, PartId id, bool is_withdrawn) {
   if (step.get_view().copy_record<SequenceRecord>().absent_id_count > 0 &&
       is_order_fixed(step))
     return;
+  const ObjectIndex inspection = find_rework_exit(step);
+  const bool has_left =
+      inspection != kNoObject &&
+      !is_on_main_path(step,
+                       step.get_view().copy_record<SightingRecord>().holder);
+  // Without a counter, the body may yet turn out to have passed unread.
+  if (has_left &&
+      find_closed_gate(step.get_view(), kCompletionGate) != nullptr) {
+    erase_overtaken_record(step, id);
+    return;
+  }
   const std::int64_t sighting_count = count_sightings(step);
   if (step.get_view().find_record_by_id<OvertakenRecord>(id) == nullptr) {
     step.append_record(OvertakenRecord{id, sighting_count});
+    // The body is in repair. The next inspected part goes there, and its
+    // sighting exchanges the two IDs.
+    if (inspection != kNoObject && !has_left &&
+        is_real_id(step.get_plant(), id))
+      request_rework(step, inspection);
   }
   const auto* const oldest = step.get_view().find_record<OvertakenRecord>();
   if (sighting_count - oldest->sighting_count > kMaxAge ||

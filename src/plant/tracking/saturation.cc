@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "plant/definition/flow_graph.h"
 #include "plant/tracking/outages.h"
 
 namespace twinwarp::plant {
@@ -29,7 +30,13 @@ constexpr std::uint8_t kMaxHopCount = 128;
 constexpr float kMinFlowShare = 1.0F / 16;
 
 struct SaturationProbe {
-  enum Subject : std::uint8_t { kUpstream, kDownstream, kReply, kHold };
+  enum Subject : std::uint8_t {
+    kUpstream,
+    kDownstream,
+    kReply,
+    kHold,
+    kRework
+  };
 
   MessageKind kind = MessageKind::kSaturationProbe;
   Subject subject = kReply;
@@ -79,16 +86,6 @@ void forward_probe(Step& step, SaturationProbe probe) {
     step.send_message(link.peer, 0, probe);
     probe.is_copy = 1;
   }
-}
-
-std::uint32_t count_waiting_parts(const Step& step) {
-  if (is_in_line(step.get_object(), step.get_parameters())) return 0;
-  const Core& core = step.get_view().get_core();
-  std::uint32_t count = 0;
-  while (count < core.part_count &&
-         step.get_slot(count).ready_clock <= core.work_clock)
-    ++count;
-  return count;
 }
 
 bool samples_rework(const Step& step) {
@@ -188,7 +185,29 @@ void request_hold(Step& step, std::uint32_t count) {
   }
 }
 
+// Whether the parts that this inspection sends to repair pass a counter again.
+bool returns_before_counter(const Step& step) {
+  const ObjectDefinitions& objects = step.get_plant().objects;
+  bool has_counter = false;
+  const ObjectIndexSet reached = collect_reachable_objects(
+      objects, {step.get_object().outputs.back().peer},
+      &ObjectDefinition::outputs,
+      [&](const ObjectDefinition& object, const Link&) {
+        has_counter |= object.has_completion_sensor;
+        return !object.has_completion_sensor;
+      });
+  return has_counter && step.get_object().has_reinspection &&
+         !reached.contains(step.get_index());
+}
+
 void hold_parts(Step& step, std::uint32_t count) {
+  // The counters before and behind the loop give the number of its repairs.
+  if (samples_rework(step) && returns_before_counter(step)) {
+    step.set_tracking_flag(kIsTracked, true);
+    step.upsert_record<VerdictRecord>().rework_count =
+        static_cast<std::uint16_t>(count);
+    return;
+  }
   if (!step.get_object().has_completion_sensor)
     return request_hold(step, count);
   if (find_closed_gate(step.get_view(), kCompletionGate) == nullptr) return;
@@ -218,6 +237,16 @@ std::uint32_t detect_misplaced_queue(const ProbeReplies& replies,
 }
 
 }  // namespace
+
+std::uint32_t count_waiting_parts(const Step& step) {
+  if (is_in_line(step.get_object(), step.get_parameters())) return 0;
+  const Core& core = step.get_view().get_core();
+  std::uint32_t count = 0;
+  while (count < core.part_count &&
+         step.get_slot(count).ready_clock <= core.work_clock)
+    ++count;
+  return count;
+}
 
 bool observe_count_interval(Step& step, const CountInterval& interval) {
   auto& pace = step.upsert_record<CounterPaceRecord>();
@@ -258,8 +287,17 @@ bool observe_count_interval(Step& step, const CountInterval& interval) {
           replies.waiting_count <= kQueueTolerance);
 }
 
+void request_rework(Step& step, ObjectIndex inspection) {
+  step.send_message(inspection, 0,
+                    SaturationProbe{.subject = SaturationProbe::kRework});
+}
+
 void handle_saturation_probe(Step& step, const Event& event) {
   const auto probe = event.payload.decode<SaturationProbe>();
+  if (probe.subject == SaturationProbe::kRework) {
+    ++step.upsert_record<VerdictRecord>().rework_count;
+    return;
+  }
   if (probe.subject == SaturationProbe::kHold)
     return hold_parts(step, probe.part_count);
   if (probe.subject != SaturationProbe::kReply)

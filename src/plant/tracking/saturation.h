@@ -50,9 +50,13 @@ struct CounterPaceRecord {
   ProbeReplies replies;
 };
 
+// Returns the parts that could leave this store. One in a line has none.
+std::uint32_t count_waiting_parts(const Step& step);
 // Returns whether a saturated line explains the intervals that were
 // unconstrained in the twin.
 bool observe_count_interval(Step& step, const CountInterval& interval);
+// Makes `inspection` send its next part to repair.
+void request_rework(Step& step, ObjectIndex inspection);
 // Handles kSaturationProbe.
 void handle_saturation_probe(Step& step, const Event& event);
 

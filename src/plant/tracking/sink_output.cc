@@ -25,6 +25,20 @@ SinkOutputRecord get_sink_output(const StateView& state) {
   return {.job_count = count, .supplied_count = count};
 }
 
+// Surplus parts contradict a reader too. It can have failed only if it has been
+// silent for as long as it usually takes to sight that many.
+bool is_reader_reliable(const Step& step, const GateRecord& gate) {
+  if (is_recovering(step, kReaderGate)) return false;
+  if (gate.status != GateStatus::kContradicted) return gate.is_closed();
+  const StateView state = step.get_view();
+  const Duration silent_time = step.get_time() - gate.increase_time;
+  const Duration active_time =
+      state.get_core().work_clock - silent_time -
+      state.copy_record<OutageRecord>(kReaderGate).first_clock;
+  return gate.sensor_count > 1 && silent_time / kLastingDebtCount <
+                                      active_time / (gate.sensor_count - 1);
+}
+
 }  // namespace
 
 void report_sink_supply(Step& step, std::int64_t count) {
@@ -65,8 +79,7 @@ void settle_sink_output(Step& step) {
       static_cast<std::int64_t>(state.count_records<SightingRecord>());
   const std::int64_t increase =
       sighting_count - std::exchange(output.sighting_count, sighting_count);
-  const bool is_reliable =
-      gate->is_closed() && !is_recovering(step, kReaderGate);
+  const bool is_reliable = is_reader_reliable(step, *gate);
   if (is_reliable && output.is_active != 0) {
     output.job_count = std::max(
         output.job_count + increase,

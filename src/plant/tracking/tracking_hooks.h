@@ -29,8 +29,9 @@ void end_estimation(Step& step, bool uses_estimates);
 
 // Defined in plant/estimation/line_survey.cc.
 
-// Called when a job ends at a station with a completion sensor.
-void observe_counted_job(Step& step);
+// Called when the part at `position` passes this object's completion gate, or
+// its reader if it has no such gate.
+void observe_counted_part(Step& step, std::uint32_t position);
 // Ends each event of an object with the flag kIsInLine.
 void report_line_status(Step& step);
 // Sends the values that changes have set to the nearest counters.

@@ -113,14 +113,8 @@ def test_estimates_remove_the_bias_against_the_ground_truth(parameters):
         assert bias > 7 if parameters == "modeled" else abs(bias) < 1.5
 
 
-# Known issue: Sparse sensors bias the contents and the forecast.
-READERS_ALONE = pytest.param(
-    "readers", marks=pytest.mark.xfail(raises=AssertionError, strict=True)
-)
-
-
 @pytest.mark.parametrize(
-    "sensors", [READERS_ALONE, "line-counters", "readers+line-counters+levels"]
+    "sensors", ["readers", "line-counters", "readers+line-counters+levels"]
 )
 def test_backtest_of_a_plant_with_a_repaint_loop_meets_the_targets(sensors):
     arguments = ["--replications=10", "--shifts=20", "--sensors", sensors]
@@ -129,3 +123,13 @@ def test_backtest_of_a_plant_with_a_repaint_loop_meets_the_targets(sensors):
     assert forecast_accuracy.report_case(sensors, runs)
     # Three standard deviations below 80% of 20 shifts.
     assert forecast_accuracy.compute_coverage(runs) >= 53
+
+
+# Known issue: Sparse sensors bias the contents and the forecast.
+@pytest.mark.xfail(raises=AssertionError, strict=True)
+def test_queue_stays_before_counted_lanes():
+    sensors = "readers+line-counters"
+    arguments = ["--replications=1", "--shifts=4", "--sensors", sensors]
+    options = forecast_accuracy.create_parser().parse_args(arguments)
+    run = forecast_accuracy.run_backtest(options, "paint-shop-1", 1000)[sensors]
+    assert run.content_errors[-1] <= 10

@@ -1,0 +1,99 @@
+// Readers without counters.
+
+#include <gtest/gtest.h>
+
+#include <map>
+
+#include "plant/tracking/test_line.h"
+
+namespace twinwarp::plant {
+namespace {
+
+constexpr std::string_view kLanes = R"(
+    {"name":"in","type":"source","interval":"30s","next":"bank"},
+    {"name":"bank","type":"buffer","capacity":40,"next":["a","b"]},
+    {"name":"a","type":"station","cycle_time":"120s","next":"oven"},
+    {"name":"b","type":"station","cycle_time":"120s","next":"oven"},
+    {"name":"oven","type":"oven","capacity":20,"dwell_time":"600s",
+     "next":"store"},
+    {"name":"store","type":"buffer","capacity":60,"next":"exit"},
+    {"name":"exit","type":"station","cycle_time":"40s","next":"out"},
+    {"name":"out","type":"sink"})";
+
+std::string add_readers(std::string_view objects,
+                        std::initializer_list<const char*> readers) {
+  Json file = Json::parse(format_plant_file(objects));
+  for (const char* name : readers)
+    file["sensors"].push_back(create_sensor(name, "body_id"));
+  return file.dump();
+}
+
+// A body passes both readers of kLanes every `interval`, `lead_time` apart.
+void add_sightings(TestPlant& twin, Duration interval, Duration lead_time) {
+  for (int body = 1; body * interval < kDay; ++body) {
+    const std::string id = fmt::format("VIN{}", body);
+    twin.add_reading(body * interval, "in.body_id", id);
+    twin.add_reading(body * interval + lead_time, "exit.body_id", id);
+  }
+}
+
+TEST(ReaderSectionTest, QueueGivesThePaceOfTheSlowestLanesAndStaysBeforeThem) {
+  TestPlant twin(add_readers(kLanes, {"in", "exit"}));
+  add_sightings(twin, 63 * kSecond, (726 + 30 * 63) * kSecond);
+  twin.run_until(20 * kHour);
+  EXPECT_EQ(twin.get_state("a")["estimates"]["cycle_time"]["estimated"],
+            "2m6s");
+  EXPECT_NEAR(twin.count_held("bank"), 30, 5);
+  EXPECT_NEAR(TestPlant(twin, 1).measure_until(28 * kHour).plant.job_count,
+              8 * 3600.0 / 63, 6);
+}
+
+TEST(ReaderSectionTest, StarvedSectionHasNoEstimate) {
+  TestPlant twin(add_readers(kLanes, {"in", "exit"}));
+  // The oven takes 20% longer than modeled.
+  add_sightings(twin, 70 * kSecond, 840 * kSecond);
+  twin.run_until(20 * kHour);
+  EXPECT_EQ(twin.get_state("a")["estimates"]["cycle_time"], nullptr);
+}
+
+// The model expects 2% of repaints, and every 8th body returns once.
+TEST(ReaderSectionTest, OvertakenBodiesGiveTheRepaints) {
+  constexpr std::string_view kLoop = R"(
+      {"name":"in","type":"source","next":"bank"},
+      {"name":"bank","type":"buffer","capacity":40,"next":"booth"},
+      {"name":"booth","type":"station","cycle_time":"50s","next":"check"},
+      {"name":"check","type":"inspection","cycle_time":"10s",
+       "rework_rate":0.02,"rework":"return","next":"store"},
+      {"name":"return","type":"conveyor","capacity":30,"travel_time":"1100s",
+       "next":"bank"},
+      {"name":"store","type":"buffer","capacity":60,"next":"exit"},
+      {"name":"exit","type":"station","cycle_time":"40s","next":"out"},
+      {"name":"out","type":"sink"})";
+  TestPlant twin(add_readers(kLoop, {"in", "booth", "exit"}));
+  std::map<int, int> returning_bodies;
+  int body_count = 0;
+  int job_count = 0;
+  for (int minute = 1; minute < 24 * 60; ++minute) {
+    const Duration time = minute * kMinute;
+    const bool is_new = !returning_bodies.contains(minute);
+    const int body = is_new ? ++body_count : returning_bodies[minute];
+    const std::string id = fmt::format("VIN{}", body);
+    if (is_new) twin.add_reading(time - kSecond, "in.body_id", id);
+    twin.add_reading(time, "booth.body_id", id);
+    if (is_new && body % 8 == 0) {
+      returning_bodies[minute + 22] = body;
+    } else {
+      twin.add_reading(time + 61 * kSecond, "exit.body_id", id);
+      ++job_count;
+    }
+  }
+  twin.run_until(kDay + kMinute);
+  EXPECT_EQ(twin.get_totals().shipped, job_count);
+  EXPECT_EQ(twin.get_totals().withdrawn, 0);
+  EXPECT_LE(twin.count_held("store"), 1);
+  EXPECT_NEAR(twin.get_state("check")["estimates"]["rework_rate"]["estimated"],
+              1.0 / 9, 0.005);
+}
+
+}  // namespace
+}  // namespace twinwarp::plant
