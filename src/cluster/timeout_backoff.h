@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstddef>
+#include <cstdint>
 #include <utility>
 
 #include "base/time.h"
@@ -13,8 +14,10 @@ namespace twinwarp {
 // stall of a machine lengthens nothing. See journal/failure-detector.md.
 class TimeoutBackoff {
  public:
-  // `minimum` is settings.failure_timeout.
-  Duration get_timeout(Duration minimum) const {
+  // `setting` is settings.failure_timeout.
+  Duration get_timeout(Duration setting) const {
+    const Duration minimum =
+        std::max(setting, setting * member_count_ / kMaxUnscaledMemberCount);
     const Duration busy_timeout = std::max(
         {backlog_ / 2, minimum * (1 + failed_epoch_count_),
          kRecoveryFactor * get_recovery_duration(),
@@ -25,9 +28,10 @@ class TimeoutBackoff {
 
   // Replacing an engine and writing its first commit batch are single tasks
   // over all of a node's objects, during which it answers no ping.
-  void set_objects_per_node(std::size_t count) {
-    engine_start_timeout_ =
-        static_cast<Duration>(count) * kEngineStartTimeoutPerObject;
+  void set_cluster_size(std::size_t object_count, std::uint32_t member_count) {
+    member_count_ = member_count;
+    engine_start_timeout_ = static_cast<Duration>(object_count / member_count) *
+                            kEngineStartTimeoutPerObject;
   }
 
   // `backlog` is how far `commit_time` is from the time that could be
@@ -77,6 +81,9 @@ class TimeoutBackoff {
 
  private:
   static constexpr int kMaxFactor = 4;
+  // With more nodes, stalls are more frequent and each epoch takes longer, so
+  // the timeout grows in proportion. See journal/scale.md.
+  static constexpr int kMaxUnscaledMemberCount = 100;
   // The silence timeout is half of the result, and so three such tasks.
   static constexpr int kTaskFactor = 6;
   static constexpr Duration kTaskWindow = 10 * kSecond;
@@ -100,6 +107,7 @@ class TimeoutBackoff {
     return commit_count_ < kStartingCommitCount;
   }
 
+  std::uint32_t member_count_ = 0;
   // Of the last tick.
   Time now_ = 0;
   Time epoch_start_time_ = 0;

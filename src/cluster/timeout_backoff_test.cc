@@ -7,9 +7,19 @@ namespace {
 
 constexpr Duration kSetting = 300 * kMillisecond;
 
+TEST(TimeoutBackoffTest, TimeoutAndItsLimitGrowWithALargeCluster) {
+  TimeoutBackoff backoff;
+  backoff.set_cluster_size(0, 100);
+  EXPECT_EQ(backoff.get_timeout(kSetting), kSetting);
+  backoff.set_cluster_size(0, 500);
+  EXPECT_EQ(backoff.get_timeout(kSetting), 5 * kSetting);
+  backoff.start_epoch(0, kMinute);
+  EXPECT_EQ(backoff.get_timeout(kSetting), 20 * kSetting);
+}
+
 TEST(TimeoutBackoffTest, ObjectCountLengthensTimeoutUntilCommitResumes) {
   TimeoutBackoff backoff;
-  backoff.set_objects_per_node(150'000);
+  backoff.set_cluster_size(750'000, 5);
   Time commit_time = 0;
   for (int epoch = 0; epoch < 2; ++epoch) {
     backoff.start_epoch(commit_time, 0);

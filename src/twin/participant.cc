@@ -36,8 +36,8 @@ void Participant::tick() {
   state_.stalls.record_tick();
   context_.backoff.record_tick(context_.get_running_time(),
                                context_.clock.get_cpu_time());
-  context_.backoff.set_objects_per_node(context_.model.object_lps.size() /
-                                        context_.get_member_count());
+  context_.backoff.set_cluster_size(context_.model.object_lps.size(),
+                                    context_.get_member_count());
   context_.messenger.set_silent_link_timeout(
       context_.get_silent_link_timeout());
   context_.messenger.get_routes().set_options(
