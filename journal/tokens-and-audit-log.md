@@ -41,7 +41,11 @@ ever becomes repaired, and no node could check a token until an operator declare
 |---|---|
 | Ask the voters for each request | Used for the other modifying requests, in parallel with the audit write. For readings it adds a quorum round, and stops them with the voters. |
 | Only poll, or only push | A node that is cut off accepts a revoked token for as long as that lasts. |
-| **A lease** | Chosen. A node copies the tokens every 2 s, and trusts them for 18 s from the start of that copy. A revocation is pushed to all nodes, and waits 20 s for one that does not answer. |
+| **A lease** | Chosen. A node copies the tokens, and trusts them for 18 s from the start of that copy. A revocation is pushed to all nodes, and waits 20 s for one that does not answer. |
+
+At first each node renewed its lease at all five voters, every 2 s and every 20 ms after a failure. [That stopped 500 nodes](scale.md#500-with-zones-and-cheap-epochs).
+Now only the coordinator does so, each second, and every other node borrows the rest of its parent's lease in the commit trees. Requests wait for that one renewal.
+One gap follows from the code: a node that is wiped and restarted *during* a revocation can borrow a lease from a parent that lacks it still, for up to a second.
 
 The lease trades the length of a tolerated outage against the duration of a revocation while a node is down. The entry of a removed machine counts as such a node.
 A reading's path gains one map lookup and one clock read.
