@@ -314,3 +314,11 @@ def run_upgrade_requests_in_an_outage(cluster, methods):
 def test_request_in_an_outage_is_recorded_afterwards(start_cluster):
     cluster = start_cluster(plant=PLANT, node_count=6)
     assert run_upgrade_requests_in_an_outage(cluster, ["PUT"]) == ["PUT"]
+
+
+# Known issue: An operator's request during an outage can lack its audit entry.
+@pytest.mark.xfail(raises=AssertionError, strict=True)
+def test_request_in_an_outage_is_recorded_after_its_node_restarts(start_cluster):
+    cluster = start_cluster(plant=PLANT, node_count=6)
+    methods = ["PUT", "POST"]
+    assert run_upgrade_requests_in_an_outage(cluster, methods) == methods

@@ -132,6 +132,36 @@ def test_sensitivity_finds_the_bottleneck_through_a_failover(start_cluster):
     assert wait_for_scenario(api, path)["result"] == scenario["result"]
 
 
+# Known issue: A sensitivity study can drop the best object.
+@pytest.mark.xfail(raises=KeyError, strict=True)
+def test_sensitivity_confirms_a_station_with_rare_long_failures(start_cluster):
+    stations = {f"s{index}": ("60s", "10m", "30s") for index in range(10)}
+    stations["rare"] = ("5s", {"distribution": "exponential", "mean": "40h"}, "8h")
+    objects = []
+    for name, (cycle_time, mtbf, mttr) in stations.items():
+        times = {"cycle_time": cycle_time, "mtbf": mtbf, "mttr": mttr}
+        objects += [
+            {"name": f"{name}-in", "type": "source", "next": [name]},
+            {"name": name, "type": "station", "next": [f"{name}-out"], **times},
+            {"name": f"{name}-out", "type": "sink"},
+        ]
+    plant = {"format": 1, "objects": objects}
+    api = ApiClient(start_cluster(plant=plant, node_count=1))
+    request = {"horizon": "10h", "at": api.get_json("/v1/status")["start_time"]}
+
+    def compute_job_count(name):
+        changes = [{"object": name, "set": {"mttr": "*0.5"}}]
+        scenario = run_scenario(api, **request, changes=changes, replications=200)
+        return scenario["result"]["plant"]["job_count"]["mean"]
+
+    assert compute_job_count("rare") > compute_job_count("s0") + 50
+    request["sensitivity"] = {"parameter": "mttr", "value": "*0.5"}
+    for seed in range(0, 10000, 1000):
+        ranking = run_scenario(api, **request, seed=seed)["result"]["sensitivity"]
+        finalists = {x["object"]: x for x in ranking if x["is_confirmed"]}
+        assert finalists["rare"]["replication_count"] == 30
+
+
 def test_examples(start_cluster):
     plant = json.loads((REPOSITORY / "examples/body-and-paint.json").read_text())
     del plant["calendar"]
