@@ -47,10 +47,26 @@ class ClusterUpgrade {
   }
 
  private:
+  // A node that has restarted with the installed program may be refused, and
+  // then lists no nodes. Returns the status of a configured node that does.
+  absl::StatusOr<json> fetch_status_with_nodes() const {
+    HttpClient client(options_);
+    absl::StatusOr<json> status = client.request_json("GET", "/v1/status");
+    if (!status.ok() || !status->at("nodes").empty()) return status;
+    TWINWARP_ASSIGN_OR_RETURN(const json state,
+                              client.request_json("GET", target_));
+    for (const json& url : state.value("node_urls", json::array())) {
+      ClientOptions node_options = options_;
+      node_options.url = url;
+      status = HttpClient(node_options).request_json("GET", "/v1/status");
+      if (status.ok() && !status->at("nodes").empty()) return status;
+    }
+    return absl::UnavailableError(
+        "no node was changed: no node reports the cluster's members");
+  }
+
   absl::Status discover_nodes() {
-    TWINWARP_ASSIGN_OR_RETURN(
-        const json status,
-        HttpClient(options_).request_json("GET", "/v1/status"));
+    TWINWARP_ASSIGN_OR_RETURN(const json status, fetch_status_with_nodes());
     for (const json& node : status.at("nodes")) {
       if (node.at("drained") != true || node.at("state") != "evicted")
         urls_[node.at("index")] = node.at("url");

@@ -52,11 +52,12 @@ class NodeProcess {
     add_operator_routes(
         api_server_.get_router(), index_, create_zone_map(config_.list_zones()),
         [this] { return incarnation_ ? &incarnation_->get_twin() : nullptr; });
-    add_upgrade_routes(
-        api_server_.get_router(), io_context_, program_switch_, [this] {
-          return incarnation_ ? incarnation_->get_twin().get_service()
-                              : nullptr;
-        });
+    add_upgrade_routes(api_server_.get_router(), io_context_, program_switch_,
+                       config_, [this] {
+                         return incarnation_
+                                    ? incarnation_->get_twin().get_service()
+                                    : nullptr;
+                       });
     api_server_.add_metric_source(
         [this](MetricWriter& writer) { add_metrics(writer); });
     TWINWARP_RETURN_IF_ERROR(api_server_.start());

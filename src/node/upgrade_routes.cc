@@ -23,6 +23,7 @@ absl::StatusOr<std::uint64_t> parse_upgrade_id(const HttpRequest& request) {
 
 void add_upgrade_routes(Router& router, boost::asio::io_context& io_context,
                         ProgramSwitch& program_switch,
+                        const ClusterConfig& config,
                         const std::function<TwinService*()>& find_service) {
   const auto add_route = [&](const char* method, HttpHandler handler) {
     router.add_route({.method = method,
@@ -36,8 +37,12 @@ void add_upgrade_routes(Router& router, boost::asio::io_context& io_context,
   add_route("GET", [&](HttpRequest& request, const Responder& responder) {
     TWINWARP_ASSIGN_OR_RETURN(const std::uint64_t id,
                               parse_upgrade_id(request));
+    std::vector<std::string> node_urls;
+    node_urls.reserve(config.nodes.size());
+    for (const auto& node : config.nodes) node_urls.push_back(node.url);
     responder.send_json(
         {{"has_switched", program_switch.get_upgrade_id() == id},
+         {"node_urls", node_urls},
          {"runs_installed_program",
           program_switch.is_installed_program_running()}});
     return absl::OkStatus();

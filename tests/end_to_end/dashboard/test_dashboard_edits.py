@@ -106,6 +106,7 @@ def find_selection_ring(browser):
 
 def test_selection_stays_in_place_during_a_zoom_and_an_edit(node, browser):
     browser.open_page(node.url + "/#plant/object/weld")
+    browser.find_element(".map canvas")
     position = browser.wait_until(lambda: find_selection_ring(browser))
     browser.click_control("+")
     assert find_selection_ring(browser) == pytest.approx(position, abs=2)

@@ -174,9 +174,10 @@ def test_verify_requests_short_exports(start_cluster, cleanup):
     cluster = start_cluster("--initial-downtime=20m", plant=PLANT, node_count=1)
     cluster.wait_for_commit(time.time_ns())
     lengths = []
+    pattern = r"/v1/readings\?from=(\d+)&to=(\d+)&format=protobuf"
 
     def record_length(target, body):
-        if match := re.fullmatch(r"/v1/readings\?from=(\d+)&to=(\d+)", target):
+        if match := re.fullmatch(pattern, target):
             lengths.append(int(match[2]) - int(match[1]))
         return body
 
