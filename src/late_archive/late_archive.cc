@@ -144,7 +144,7 @@ void LateArchive::delegate_block(const pb::LateBlock& block, Duration timeout,
 NodeIndex LateArchive::choose_delegate(std::size_t rank) const {
   const pb::Configuration& configuration = twin_.get_configuration();
   std::vector<NodeIndex> voters(voters_.rbegin(), voters_.rend());
-  std::ranges::stable_partition(voters, [&](NodeIndex voter) {
+  std::stable_partition(voters.begin(), voters.end(), [&](NodeIndex voter) {
     const pb::Member* member = find_member(configuration, voter);
     return member != nullptr && member->state() == pb::Member::ACTIVE &&
            !member->is_silent() && !member->is_tiebreaker() &&
