@@ -88,7 +88,7 @@ def check_revocations(record: Record) -> Iterator[str]:
 def check_audit_log(record: Record) -> Iterator[str]:
     """Each successful modifying request, except readings, must have an entry."""
     for log in record.select_exchanges("NOTE", "audit_log"):
-        requests = [
+        requests: list[tuple[str, ...]] = [
             ("admin", x.method, x.path.partition("?")[0])
             for x in record.exchanges
             if x.method != "GET" and x.status // 100 == 2 and x.end < log.start
