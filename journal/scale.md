@@ -68,3 +68,38 @@ single failures of neighboring replicas, not one double failure.
 
 **Question.** Only release 0.1.0 has run on more than 160 machines, and no more than 500 were available now. The trees now have two levels of relays, the coordinator merges every report itself, and any silent primary costs an epoch of all nodes.
 Do the promises hold through churn, destroyed machines and a zone that is cut off, and what binds next? 160 machines have few relays on the second level, and a third of the stalls.
+
+495 nodes in three zones ran the large plant, with 21 feed processes on three clients. The builds also logged each node's messages by type. Steal time was not collected for the whole set;
+node 0, a voter, lost 17 to 24%. Each build ran once. **The result is a failure at this size.**
+
+| Build | What happened |
+|---|---|
+| 4a0a90ea | Commit stopped when the feed began, and did not resume. Each node read the tokens from all five voters: 250 calls a second at each, and 1,600 after failures. So every node noticed each trouble of a voter, and reported it to all voters, 1,500 times a second. |
+| The lease through the trees; slower repeats of failure reports; no LPs on voters | It committed. Churn stalled it for 41 s. After the zone was cut off, recoveries took 1.0 to 1.3 s, twice the longest silence timeout, so most were abandoned. Nothing was committed in the next 5.5 minutes, also after the cut and the feed had ended. |
+| Also a timeout in proportion to the nodes, b7c387ca | See below. |
+
+| Phase of the last run | Length | Lag p50, ms | p99, ms | The second build's p50 and p99 |
+|---|---|---|---|---|
+| Feed alone, once it had caught up from its start | 20 s | 456 | 1,061 | 500; 2,770 |
+| With 20 planners | 60 s | 487 | 4,353 | 1,161; 18,226 |
+| And churn | 60 s | 448 | 7,993 | 2,113; 15,356 |
+| A starved node, a paused node and a backlog of 5 s, with the checker's clients | 65 s | 2,265 | 8,777 | 6,358; 40,971 |
+| Two machines destroyed | 35 s | 2,704 | 4,966 | 3,416; 5,890 |
+| A zone cut off for 30 s | 110 s | 35,047 | 73,047 | No recovery |
+
+In the second build's run, we copied a profiler to two voters during the phase with planners, which may have caused its longest stall there.
+In the last run, the lag was back at 2 s about 95 s after the cut began, with a part of the zone still absent. When the feeds then closed their 1,000 sources, the voters again
+agreed on no coordinator, and still did not when the run ended 90 s later. **So neither the checker's audit nor `verify` finished, and no promise is shown to hold at this size.**
+21 of 86 what-ifs ended, after 19 to 216 s; that load is above the cluster's capacity.
+
+**What binds next.**
+
+- The coordinator. It had 2% of idle time, with 52% in user mode, at 1,250 batches of updates a second. We got no profile of it. Relays that merge reports would take that work off it.
+- Work that every node sends to the voters at the same moment: failure reports, requests to join, searches for a detour, and audit entries of closed sources. It peaks when the voters have the least time.
+- The epoch. Any silent primary restarts all nodes, for 0.5 to 1.5 s. The model predicted that this needs takeovers, which are not built.
+- Every node spends 4% of its core in `TailMemory::pack_excess`, which visits all 5,000 LPs.
+
+### The rehearsal on 160
+
+The same schedule ran on 160 machines first, at 75d57a47 with the fewer waves. The lag reached 4.1 s under churn, 5.9 s after two machines were destroyed, 5.0 s at the cut of a zone and 8.9 s at its return.
+It then stayed near 1 s. Over 35 what-ifs ran at once, and restarted forever because loading a fork outlasted their timeout; that is fixed. The checker's audit did not finish, because its query of the whole plant timed out for 180 s.

@@ -77,7 +77,9 @@ std::tuple<std::string, std::string, json> parse_assignment(
   if (value.find('@') != std::string::npos) {
     std::string start;
     std::tie(value, start) = split_argument(value, "@", usage);
-    change[start.find(':') == std::string::npos ? "after" : "at"] = start;
+    const bool is_time =
+        start.find(':') != std::string::npos || start.starts_with("start");
+    change[is_time ? "at" : "after"] = start;
   }
   return {name, value, change};
 }

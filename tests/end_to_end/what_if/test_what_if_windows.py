@@ -207,7 +207,7 @@ def test_command_compares_side_by_side(api, shift_start):
     assert "jobs against baseline -400.0 -600.0" in run_command(api, *sweep)
     output = run_command(
         *(api, "--shift=Early", "--alternative=long", f"--stop=seal=12m@{start}"),
-        *("--alternative=short", f"--stop=seal=11m@{start}"),
+        *("--alternative=short", "--stop=seal=11m@start+0s"),
     )
     assert f"from {shift_start.isoformat()} to" in output
     assert "short long rank by overall job_count 1 2" in output
