@@ -307,3 +307,55 @@ on a sampled node; one run. It listed 46 lost sources, probably those of a feed 
 Near 0c4f3b3, a what-if of one serial line once took 6.6 s on 16 fixed workers.
 
 Queries: In two runs of an earlier build on 80 machines, the medians of the map, summaries, traces and KPIs were 17 to 53 ms.
+
+## The main job and ingest, from release 37eeff9 to 747e667b
+
+Commit faa0b79. Three runs of 45 s for each row, which began 5 s after the feed. The rows alternated, each run on a
+new cluster. A client reads `GET /v1/commit` every 10 ms.
+
+| Run | Lag p50, ms | Lag p99, ms | Refused | Acknowledgement p99, ms | What-if wait p50, s | p95, s |
+|---|---|---|---|---|---|---|
+| 80 machines, 20 planners | 167 (165-170) | 211 (196-242) | 0.13% | 33 (33-35) | 2.2 (2.2-2.5) | 2.7 (2.6-3.3) |
+| The same, coupled plant | 166 (166-166) | 201 (196-209) | 0.14% | 32 (31-32) | 5.4 (4.5-5.4) | 8.2 (5.9-9.9) |
+| Target | | 250 | 0.2% | 20 | | 5 |
+
+Every run meets the lag target and misses that of acknowledgements. The coupled plant misses that of the wait. A run has 16
+what-ifs, so their p95 is the longest wait, and unfinished ones count with their wait so far.
+
+The gateways' flush interval and allowance account for 145 ms of the lag. The cluster's *own share* in the first row is therefore
+22 ms at p50 and 66 ms (51-97) at p99. [A round of only packets and syncs](release-comparison.md#with-grants) has a lag of
+36 and 188 ms on the same machines, so the targets of 1.6 and 1.25 times that are met.
+
+No what-if failed, and `verify` agreed on the last 2 s of each run. In two runs a slow machine was relieved; in the one with the
+highest p99 it was the coordinator. The current code has no longer run of this benchmark.
+
+```sh
+bench/main_job.py --duration 45 --planners 20 --solo-what-ifs 0 --verify-seconds 2
+```
+
+| Cluster, with 20 planners | Runs | Lag p99, ms | Release 7ffd00f | Target |
+|---|---|---|---|---|
+| 24 nodes on an idle server, with stalls and churn, at a16907fb | Three of 60 s, with three seeds | 313 (278-341) | 1,378 (1,330-1,409), with one seed | 250, missed |
+| The same without stalls and churn | Three of 15 s | 169 (168-174) | Not measured | 200 |
+| 80 machines with 5 to 8% steal time, with stalls and churn, at 747e667b | One of 150 s | 611 | 2,082 | 250, missed |
+| The same without injected stalls and churn | One of 150 s | 367 | 448 | 200, missed |
+
+On those 80 machines with stalls and churn, the planners' p95 wait was 65 s, against 13 s for 7ffd00f. The journal has [all runs](tail-tolerance-machines.md).
+
+No planners. The target is a lag p99 of 500 ms. The runs on five machines used one set, with the forecast on;
+0.09% were refused. While one machine lost 13 to 20% of its time to its host, [both loads missed the target](heavy-ingest.md#result).
+
+| Machines | Plant | Readings/s | Runs | Lag p50, ms | Lag p99, ms |
+|---|---|---|---|---|---|
+| 5 | Reference | 300,000 | Three of 32 s | 234 (230-241) | 341 (329-394) |
+| 5 | Reference | 300,000, with 80% on 12 sensors | Three of 32 s | 231 (227-244) | 332 (299-409) |
+| 80 | Large | 1,000,000 | One of 600 s | 273 | 1,104 |
+| 80 | Large | 1,500,000, which has no target | One of 60 s, before d49a1b0 | 315 | 912 |
+
+At 747e667b, the large plant on 160 machines with 5 to 7% steal time had a lag p50 of 833 ms and a p99 of 2,691, against 413 and 840 for release 7ffd00f. These are
+single runs of 60 s, in which the feed's own delay had a p99 of 1,405 and 345 ms.
+
+The table's runs had three copies of the log. Five take [29% more CPU time](quorum-log.md#cpu-time) for a reading, in one run of five local nodes at 300,000 readings/s on a busy machine.
+
+At 1,000,000 readings/s (commit faa0b79), 0.07% were refused and the largest node used 1,192 MiB. The p95 was 473 ms, but the p99 misses the
+target: four nodes were [relieved as slow](slow-nodes.md#machines-that-stall), with a stall of about 0.7 s each.

@@ -84,3 +84,10 @@ What remains of the tail is one epoch in about 12 s, mostly for a machine that i
 
 **Question.** Do the lag and the planners' waits hold against 7ffd00f over three alternating runs, with and without injected faults? And what do five log copies cost
 five real machines? One host's 32 cores cannot run 80 nodes under what-ifs. Two sets of 80 machines and one of five run at the same time, each with its own client.
+
+[Performance](../docs/performance.md#the-main-job) has the results, for 2d9dde0c. The runs are shorter than the 150 s that a p99 should have.
+
+- With stalls and churn there were 53 to 59 epochs in 100 s, against 19 to 22. The planners' waits are close to those of 7ffd00f again. Without injected faults they are longer, which is not explained.
+- **Five machines no longer take 300,000 readings/s within 500 ms.** A node uses 27 to 38% more CPU time, and in two runs the cluster fell behind and changed its epoch. We did not profile it.
+- A shift change with `precision` crashed every node that was asked for one what-if. A replication beyond the first ones had ended first, and the scheduler published a result without a run.
+  No local test had enough nodes to start those replications together.

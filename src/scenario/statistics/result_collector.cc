@@ -42,7 +42,9 @@ ResultCollector::Update ResultCollector::add_replications(
     if (!is_complete()) add_replication(replication, results, runs);
   }
   const ResultAggregator& aggregator = provisional_ ? *provisional_ : *ordered_;
-  aggregator.encode_result(update.record, /*includes_state=*/false);
+  // With a precision, a replication that no result has yet may end first.
+  if (provisional_ || ordered_count_ > 0)
+    aggregator.encode_result(update.record, /*includes_state=*/false);
   update.is_settled = aggregator.is_settled();
   update.is_complete = is_complete();
   update.replication_end = predict_replication_count();
