@@ -359,3 +359,33 @@ The table's runs had three copies of the log. Five take [29% more CPU time](quor
 
 At 1,000,000 readings/s (commit faa0b79), 0.07% were refused and the largest node used 1,192 MiB. The p95 was 473 ms, but the p99 misses the
 target: four nodes were [relieved as slow](slow-nodes.md#machines-that-stall), with a stall of about 0.7 s each.
+
+## What-ifs before settling
+
+80 machines under the feed. Times are from the request to the result, for an 8 h horizon, which has 87 million events.
+
+| Case | Reference plant | Target | Coupled plant | Target |
+|---|---|---|---|---|
+| One run from the commit point with an area stop; three runs | 2.06 s (2.03-2.18) | 2 s, missed | 4.3 s (4.2-4.4) | 5 s |
+| The same on 64 and 42 workers, the best fixed numbers tried | 2.06 s (1.82-4.42) | Default within 10% | 4.1 s (3.8-4.3) | Default within 10% |
+| Lag p99 during the default runs, and between runs | 203, 187 ms | | 182, 184 ms | |
+| 30 paired replications, no cached baselines | 18.6 s (16.3-19.1) | 8 s, missed | 53 s; 45 s | 20 s, missed |
+| Their first estimate | 9.2 s (6.8-11.9) | One run | 23 s; 14 s | One run |
+| The same, repeated | 2.8 s (1.2-3.9) | 8 s | 42 s; 15 s | 20 s, met once |
+| Shift change: median, worst | 28, 38 s; 32, 41 s | 30 s, missed | 84, 121 s | 100 s, missed |
+| Five single runs during it | 3.5 to 6.2 s; 3.7 to 4.3 s | 5 s, met once | 7.7 to 9.3 s | 10 s |
+| Lag p99 during it, and just before | 258, 220 ms; 231, 216 ms | +10%, met once | 232, 243 ms | +10% |
+
+In a *shift change*, 20 planners each ask for 30 paired replications within 30 s; here it followed the requests above.
+A semicolon separates runs. The figures precede the current [scheduling](replication-scheduling.md#decisions) and [`precision`](../docs/what-if.md#precision), which `--cases precise` times.
+
+| Commit of | Reference plant | Coupled plant |
+|---|---|---|
+| Replications, one run each | 42d0c52, e99eb6d and cd3ffe4 | e99eb6d, with expired baselines, and cd3ffe4 |
+| Shift changes and their lag | 42d0c52 and e99eb6d | b7ac1ff |
+| Single runs | 37eeff9 | e99eb6d |
+
+```sh
+bench/single_run.py --workers 0 36 64    # the first three rows; 0 42 for the coupled plant
+bench/what_if.py --cases replicated replicated shift-change --repeats 5
+```
