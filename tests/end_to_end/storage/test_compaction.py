@@ -2,6 +2,7 @@
 
 import json
 import struct
+import time
 from pathlib import Path
 
 import pytest
@@ -48,8 +49,8 @@ def read_answers(cluster, first_time, last_time, node=0):
         f"/v1/kpis?{interval}&step=1s",
         f"/v1/objects/{sensor['object']}/history?{interval}",
     ]
-    for time in range(last_time, first_time, -SECOND // 3):
-        paths += [f"/v1/summary?at={time}", f"/v1/objects/{sensor['object']}?at={time}"]
+    for at in range(last_time, first_time, -SECOND // 3):
+        paths += [f"/v1/summary?at={at}", f"/v1/objects/{sensor['object']}?at={at}"]
     responses = [cluster.send_until_decided("GET", x, node=node) for x in paths]
     assert {response.status for response in responses} == {200}
     return [response.body for response in responses]
@@ -61,6 +62,7 @@ class CompactedCluster:
     def __init__(self, cluster, backup):
         self.cluster, self.backup = cluster, backup
         run_twinwarp("feed", "--url", cluster.url, "--rate", 500, "--duration", "3s")
+        cluster.wait_for_commit(time.time_ns())
         self.interval = create_backup(cluster, backup)
         self.answers = read_answers(cluster, *self.interval)
         wait_for_blocks(cluster)
