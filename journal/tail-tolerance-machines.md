@@ -91,3 +91,8 @@ five real machines? One host's 32 cores cannot run 80 nodes under what-ifs. Two 
 - **Five machines no longer take 300,000 readings/s within 500 ms.** A node uses 27 to 38% more CPU time, and in two runs the cluster fell behind and changed its epoch. We did not profile it.
 - A shift change with `precision` crashed every node that was asked for one what-if. A replication beyond the first ones had ended first, and the scheduler published a result without a run.
   No local test had enough nodes to start those replications together.
+
+## Five machines, and a shift change on 80
+
+**Question.** On one host, five nodes at 300,000 readings/s use 30% more CPU time than 7ffd00f and keep up. Why do five machines fall behind at 55% of their core? Only they have the network's and the disk's work on that core.
+And where do the 142 s of a shift change go on 80 machines, which is more cores than the host has? One short run profiles both.
