@@ -93,7 +93,7 @@ TEST_F(ScrubberTest, ASegmentThatBecomesReadableAgainCountsAgain) {
   EXPECT_EQ(segments->read_encoded_segment({1, 127}),
             encode_segment({}, kMaxTime));
   EXPECT_TRUE(find_missing(1).empty());
-  EXPECT_EQ(segments->get_unsynced_copy_count(), 1);
+  EXPECT_EQ(segments->get_unsynced_copy_count(1), 1);
 }
 
 TEST_F(ScrubberTest, NoSegmentCountsAfterARestartUntilItIsVerified) {

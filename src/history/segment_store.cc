@@ -133,10 +133,10 @@ void SegmentStore::store_copies(LpIndex lp,
                                 std::map<SegmentIndex, std::string> segments,
                                 std::function<void()> on_durable) {
   const std::size_t count = segments.size();
-  unsynced_copy_count_ += count;
+  unsynced_copy_counts_[lp] += count;
   store_segments(lp, std::move(segments),
-                 [this, count, on_durable = std::move(on_durable)] {
-                   unsynced_copy_count_ -= count;
+                 [this, lp, count, on_durable = std::move(on_durable)] {
+                   unsynced_copy_counts_[lp] -= count;
                    if (on_durable) on_durable();
                  });
 }

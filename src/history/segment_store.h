@@ -42,7 +42,10 @@ class SegmentStore {
   // follow links, until later calls displace it. It does not count as stored.
   void cache_copy(SegmentId id, std::string encoded);
   // The copies that are readable but not yet durable.
-  std::size_t get_unsynced_copy_count() const { return unsynced_copy_count_; }
+  std::size_t get_unsynced_copy_count(LpIndex lp) const {
+    const auto found = unsynced_copy_counts_.find(lp);
+    return found == unsynced_copy_counts_.end() ? 0 : found->second;
+  }
   bool has_unsynced_segment(LpIndex lp) const {
     return unsynced_.lower_bound({lp, 0}) != unsynced_.lower_bound({lp + 1, 0});
   }
@@ -139,7 +142,7 @@ class SegmentStore {
   std::size_t cached_size_ = 0;
   // See cache_copy. Newest first.
   std::list<std::pair<SegmentId, std::string>> cached_copies_;
-  std::size_t unsynced_copy_count_ = 0;
+  std::map<LpIndex, std::size_t> unsynced_copy_counts_;
   std::uint64_t damaged_count_ = 0;
 };
 

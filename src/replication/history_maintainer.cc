@@ -144,8 +144,7 @@ SegmentIndexSet HistoryMaintainer::find_missing(LpIndex lp,
 
 void HistoryMaintainer::count_missing() {
   unverified_count_ = scrubber_.count_unverified_segments();
-  const std::uint64_t previous_count =
-      std::exchange(missing_count_, segments_.get_unsynced_copy_count());
+  const std::uint64_t previous_count = std::exchange(missing_count_, 0);
   for (const LpIndex lp : member_lps_) {
     const Replica* replica = replicas_.find_replica(lp);
     if (replica == nullptr ||
@@ -154,7 +153,7 @@ void HistoryMaintainer::count_missing() {
   }
   for (const LpIndex lp : lps_) {
     const SegmentIndexSet missing = find_missing(lp, 0);
-    missing_count_ += missing.size();
+    missing_count_ += missing.size() + segments_.get_unsynced_copy_count(lp);
     if (replicas_.find_replica(lp) == nullptr ||
         segments_.has_unsynced_segment(lp))
       continue;

@@ -70,6 +70,17 @@ TEST_F(DiskSpaceTest, ARelievedNodeWithAStalledDiskDelaysNoRevision) {
   }
 }
 
+TEST_F(DiskSpaceTest, UnsyncedCopiesOfARelievedNodeDelayNoDrain) {
+  ScriptedCluster& cluster = start_cluster({.node_count = 6});
+  cluster.run_for(3 * get_default_settings().segment_duration());
+  cluster.get_disk(3).is_stalled = true;
+  // Node 3 replaces node 1 as a replica of LP 0, and copies its segments.
+  ASSERT_TRUE(set_drained(1, true).ok());
+  cluster.run_for(10 * kSecond);
+  ASSERT_THAT(list_members(0, pb::Member::RELIEVED), Contains(3));
+  EXPECT_EQ(read_status(0).missing_segment_count(), 0);
+}
+
 TEST_F(DiskSpaceTest, RepairedNodesAreNotEvictedInsteadOfTheCoordinator) {
   ScriptedCluster& cluster = start_cluster();
   for (const bool is_full : {true, false}) {
