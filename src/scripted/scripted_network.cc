@@ -6,6 +6,8 @@ namespace twinwarp::scripted {
 
 void ScriptedNetwork::Port::send_message(NodeIndex receiver, Lane lane,
                                          std::string message) {
+  if (network_.observe_envelope_)
+    network_.observe_envelope_(parse_message<pb::Envelope>(message));
   const Channel channel{index_, receiver, lane};
   const auto delay = network_.delay_step_counts_.find(index_);
   if (delay == network_.delay_step_counts_.end() || receiver == index_)

@@ -10,6 +10,7 @@
 #include <utility>
 #include <vector>
 
+#include "rpc/messenger.h"
 #include "transport/network.h"
 
 namespace twinwarp::scripted {
@@ -65,6 +66,18 @@ class ScriptedNetwork {
     }
   }
 
+  // Passes each `Message` that a node sends to `observe`.
+  template <typename Message>
+  void observe_messages(std::function<void(const Message&)> observe) {
+    observe_envelope_ = [observe =
+                             std::move(observe)](const pb::Envelope& envelope) {
+      for (const pb::Frame& frame : envelope.frames()) {
+        if (frame.type() == Messenger::hash_type_name(Message().GetTypeName()))
+          observe(parse_message<Message>(frame.body()));
+      }
+    };
+  }
+
   void deliver_messages();
   // The most bytes that one node has had queued.
   std::size_t get_peak_queued_bytes() const { return peak_queued_bytes_; }
@@ -88,6 +101,7 @@ class ScriptedNetwork {
   // The channels whose sender has yet to learn of a failure.
   std::set<Channel> failures_;
   std::size_t peak_queued_bytes_ = 0;
+  std::function<void(const pb::Envelope&)> observe_envelope_;
 };
 
 }  // namespace twinwarp::scripted

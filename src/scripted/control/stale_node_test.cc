@@ -199,28 +199,39 @@ TEST_F(StaleNodeTest, ACommitPointImpliesItsSettingsAndSwitches) {
   EXPECT_EQ(get_newest_switch(genesis).revision(), 1);
 }
 
+// The returning node completes the quorum, so it has every tail when it reports
+// its first wave. Status would show only a later report.
 TEST_F(StaleNodeTest, AFormerRetentionDoesNotHideMissingSegments) {
-  ClusterOptions options{.node_count = 7};
+  constexpr NodeIndex kReturningNode = 4;
+  ClusterOptions options;
   options.settings.set_retention(kMillisecond);
   options.settings.set_segment_duration(5 * kSecond);
-  options.settings.set_round_interval(100 * kMillisecond);
   ScriptedCluster& cluster = start_cluster(options);
-  cluster.stop_nodes({kStaleNode});
+  cluster.get_network().cut_links(kReturningNode, cluster.list_nodes());
+  ASSERT_TRUE(wait_for_commit(0, 2 * kSecond));
   set_retention(0);
   ASSERT_TRUE(wait_for_commit(0, 20 * kSecond));
-  for (NodeIndex node = 0; node < kStaleNode; ++node)
+  cluster.stop_nodes({2, 3});
+  for (const NodeIndex node : {0, 1})
     cluster.get_disk(node).hides_segments = true;
-  cluster.start_nodes({kStaleNode});
-  ASSERT_TRUE(cluster.run_until(10 * kSecond, [&] {
-    return list_members(0, pb::Member::EVICTED).empty();
-  }));
-  // The node lacks the tails of its five logs, and then at least three segments
-  // of each of its three LPs.
-  for (const Time end_time = cluster.get_time() + kSecond;
-       cluster.get_time() < end_time;) {
-    ASSERT_GE(read_status(0).missing_segment_count(), 5);
-  }
-  EXPECT_GE(read_status(0).missing_segment_count(), 9);
+  cluster.run_for(2 * kSecond);
+
+  std::optional<std::uint64_t> first_count;
+  cluster.get_network().observe_messages<pb::UpdateBatch>(
+      [&](const pb::UpdateBatch& batch) {
+        for (const pb::NodeUpdate& update : batch.updates()) {
+          for (const pb::Report& report : update.reports()) {
+            if (update.node() == kReturningNode && report.wave() > 0 &&
+                !first_count)
+              first_count = report.missing_segment_count();
+          }
+        }
+      });
+  cluster.get_network().heal_links();
+  ASSERT_TRUE(
+      cluster.run_until(10 * kSecond, [&] { return first_count.has_value(); }));
+  // At least three segments of each of the five LPs.
+  EXPECT_GE(first_count, 15);
 }
 
 }  // namespace
