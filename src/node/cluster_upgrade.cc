@@ -48,11 +48,14 @@ class ClusterUpgrade {
 
  private:
   // A node that has restarted with the installed program may be refused, and
-  // then lists no nodes. Returns the status of a configured node that does.
+  // then lists no nodes, or has no status if its disk is empty. Returns the
+  // status of a configured node that lists them.
   absl::StatusOr<json> fetch_status_with_nodes() const {
     HttpClient client(options_);
     absl::StatusOr<json> status = client.request_json("GET", "/v1/status");
-    if (!status.ok() || !status->at("nodes").empty()) return status;
+    if (status.ok() ? !status->at("nodes").empty()
+                    : !absl::IsUnavailable(status.status()))
+      return status;
     TWINWARP_ASSIGN_OR_RETURN(const json state,
                               client.request_json("GET", target_));
     for (const json& url : state.value("node_urls", json::array())) {

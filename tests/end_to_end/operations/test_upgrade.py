@@ -167,13 +167,13 @@ def test_machine_that_fails_in_the_switch_needs_no_operator(installation):
     installation.verify_history()
 
 
-@pytest.mark.parametrize("restarted_nodes", [(1, 3), (0, 1)])
+@pytest.mark.parametrize("restarted_nodes", [(1, 3), (1, 0), (0, 1)])
 def test_nodes_may_restart_before_the_command(installation, restarted_nodes):
-    """The command's --url is that of node 0."""
+    """The first one has an empty disk. The command's --url is that of node 0."""
     installation.install_program()
     for node in restarted_nodes:
         installation.cluster.kill_node(node)
-    installation.cluster.erase_node_disk(1)
+    installation.cluster.erase_node_disk(restarted_nodes[0])
     for node in restarted_nodes:
         installation.start_node(node)
     result = installation.run_upgrade()
