@@ -10,7 +10,6 @@ A case that it reproduced has an "Expected failure" in its file and an entry in 
 |---|---|
 | `feed` misses a correction whose response is lost, if it and a later reading are sealed before the retry | [feed-miscounts-resends](bugs/feed-miscounts-resends.md) |
 | Repeated overloads can exceed `memory_budget`, since queries, repairs, backups and the log hold a whole compressed segment or tail | [overload_exceeds_memory](bugs/overload_exceeds_memory.md) |
-| A node that confirms a revocation, and loses its disk before the command returns, can borrow a lease from a parent that the revocation has not reached yet. It then accepts the token until its next renewal. | [tokens-and-audit-log](tokens-and-audit-log.md) |
 | The lag can grow with a very large plan at a high rate, or with unceasing changes of the settings | [order_table_deltas_stall_node](bugs/order_table_deltas_stall_node.md), [repeated_settings_stall_commit](bugs/repeated_settings_stall_commit.md) |
 
 The remaining cases of orders and sparse sensors belong to the known issues on those topics,

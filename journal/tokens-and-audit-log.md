@@ -45,7 +45,15 @@ ever becomes repaired, and no node could check a token until an operator declare
 
 At first each node renewed its lease at all five voters, every 2 s and every 20 ms after a failure. [That stopped 500 nodes](scale.md#500-with-zones-and-cheap-epochs).
 Now only the coordinator does so, each second, and every other node borrows the rest of its parent's lease in the commit trees. Requests wait for that one renewal.
-One gap follows from the code: a node that is wiped and restarted *during* a revocation can borrow a lease from a parent that lacks it still, for up to a second.
+
+A node that confirmed a revocation, and was then wiped and restarted, could borrow a lease from a parent that the revocation had not reached.
+So the first lease of each incarnation is from a read of the voters that begins after its request. That also covers an added node, which had a rule of its own.
+
+| The first lease | Verdict |
+|---|---|
+| From the voters | The load that stopped 500 nodes, at each cold start. Not built. |
+| The first periodic one that is new enough | Readings wait a second for each level of the tree. Not built. |
+| **The request passes up the tree** | Chosen. Each node has one such request outstanding for all its children. |
 
 The lease trades the length of a tolerated outage against the duration of a revocation while a node is down. The entry of a removed machine counts as such a node.
 A reading's path gains one map lookup and one clock read.
@@ -53,8 +61,11 @@ A reading's path gains one map lookup and one clock read.
 ## Requests during an outage
 
 Declaring a node lost is how an operator restores the quorum, so it cannot require one. The same may hold for settings, drains and upgrades. These send their entry and their token check,
-merge whatever any voter replies, and proceed after 250 ms. They take effect only through the voters, which have then almost always received the entry.
-This is weaker than the goal, and `docs/security.md` says so. A durable local outbox was considered; it would not survive the loss of that disk either.
+merge whatever any voter replies, and proceed after 250 ms.
+
+At first the node kept such an entry in memory for 10 minutes. An upgrade restarts its node, so it always lost its own entry. Now the entry is durable in the node's `TableOutbox` before the handler runs.
+A request that the voters answer in time writes nothing there, so a frozen or full disk does not delay it.
+A disk that still has the previous release's format is not written, since the request may be the way back to that release, which has no audit log.
 
 ## Cost
 

@@ -39,7 +39,8 @@ enum class Confirmation : std::uint8_t {
 enum class Audit : std::uint8_t {
   // It fails unless the voters have stored the entry and confirmed the token.
   kBeforeHandler,
-  // It proceeds if they do not respond, because it may be what ends the outage.
+  // If they do not respond, it proceeds once this node has stored the entry,
+  // because it may be what ends the outage.
   kDespiteOutage,
   // For readings, and for a request that modifies nothing.
   kNone,

@@ -137,7 +137,7 @@ void NodeIncarnation::attach_service(TwinService& service) {
       service, clock_, *storage_,
       std::bind_front(run_in_background, std::ref(archive_pool_)));
   table_.emplace(service, clock_, *table_store_);
-  access_.emplace(service, clock_, *table_, tokens_, incarnation_);
+  access_.emplace(service, clock_, *table_, *storage_, tokens_, incarnation_);
   ApiContext& context = api_server_.attach_service(service, *access_);
   add_backup_routes(context);
   add_late_routes(context, *late_archive_);

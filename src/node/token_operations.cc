@@ -5,11 +5,11 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
-#include "api/access/token_lease.h"
 #include "cluster/settings.h"
 #include "node/cluster_operations.h"
 #include "node/credentials.h"
 #include "node/secrets.h"
+#include "table/token_lease.h"
 
 namespace twinwarp {
 namespace {

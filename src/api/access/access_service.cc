@@ -56,21 +56,21 @@ bool needs_current_tokens(const Route& route) {
 
 }  // namespace
 
-pb::TableRows AccessService::PendingEntry::create_rows() const {
-  pb::TableRows rows;
-  pb::TableRow& row = *rows.add_rows();
+pb::TableRow AccessService::PendingEntry::create_row() const {
+  pb::TableRow row;
   row.set_key(key);
   row.set_version(entry.status() == 0 ? 1 : 2);
   row.set_value(entry.SerializeAsString());
-  return rows;
+  return row;
 }
 
 AccessService::AccessService(TwinService& twin, const Clock& clock,
-                             VoterTable& table, TokenTable* tokens,
-                             std::uint64_t incarnation)
+                             VoterTable& table, Storage& storage,
+                             TokenTable* tokens, std::uint64_t incarnation)
     : twin_(twin),
       clock_(clock),
       table_(table),
+      outbox_(twin, table, storage),
       tokens_(tokens),
       incarnation_(incarnation) {
   if (tokens != nullptr) lease_.emplace(twin, clock, table);
@@ -112,25 +112,31 @@ void AccessService::admit_request(
                     pending ? "record the request" : "confirm the token",
                     std::string(status.message()))));
   };
-  const auto finish_step = [step_count, decide](const absl::Status& status) {
-    if (status.ok() && *step_count > 1) {
-      --*step_count;
-    } else {
-      decide(status);
-    }
+  const auto fail_step = [=, this](const absl::Status& status) {
+    if (!tolerates_outage || !pending) return decide(status);
+    if (*step_count == 0 || outbox_.has_row(pending->key)) return;
+    outbox_.add_row(pending->create_row(), lifetime_.guard_callback([decide] {
+      decide(absl::OkStatus());
+    }));
+  };
+  const auto finish_step = [=](const absl::Status& status) {
+    if (!status.ok()) return fail_step(status);
+    if (*step_count <= 1) return decide(status);
+    --*step_count;
   };
   if (tolerates_outage) {
-    table_.get_tasks().schedule_timer(kMaxAuditWait,
-                                      [decide] { decide(absl::OkStatus()); });
+    table_.get_tasks().schedule_timer(
+        kMaxAuditWait, [fail_step] { fail_step(absl::OkStatus()); });
   }
-  if (pending)
-    table_.write_rows(pending->create_rows(), kAuditWriteTimeout, finish_step);
+  if (pending) write_entry(*pending, kAuditWriteTimeout, finish_step);
   if (!request.token) return;
   pending ? lease_->renew_lease(finish_step) : lease_->await_lease(finish_step);
 }
 
 void AccessService::record_request(const HttpRequest& request, int status) {
-  record_status(create_entry(request), status);
+  PendingEntry pending = create_entry(request);
+  pending.entry.set_status(status);
+  outbox_.add_row(pending.create_row());
 }
 
 AccessService::PendingEntry AccessService::create_entry(
@@ -149,17 +155,25 @@ AccessService::PendingEntry AccessService::create_entry(
   return pending;
 }
 
+void AccessService::write_entry(const PendingEntry& pending, Duration timeout,
+                                const StatusCallback& done) {
+  pb::TableRows rows;
+  *rows.add_rows() = pending.create_row();
+  table_.write_rows(rows, timeout, done);
+}
+
 void AccessService::record_status(PendingEntry pending, int status) {
   pending.entry.set_status(status);
+  if (outbox_.has_row(pending.key))
+    return outbox_.add_row(pending.create_row());
   // Clients repeat a request after 503, so an outage would accumulate retries.
-  table_.write_rows(
-      pending.create_rows(),
-      status == 503 ? kAuditWriteTimeout : kAuditStatusTimeout,
-      [status, entry = pending.entry](const absl::Status& result) {
-        if (result.ok() || status == 503) return;
-        spdlog::error("the audit log may lack status={} of {} {} by token={}",
-                      status, entry.method(), entry.path(), entry.token_name());
-      });
+  write_entry(pending, status == 503 ? kAuditWriteTimeout : kAuditStatusTimeout,
+              [status, entry = pending.entry](const absl::Status& result) {
+                if (result.ok() || status == 503) return;
+                spdlog::error(
+                    "the audit log may lack status={} of {} {} by token={}",
+                    status, entry.method(), entry.path(), entry.token_name());
+              });
 }
 
 }  // namespace twinwarp

@@ -4,9 +4,11 @@
 #include <functional>
 #include <optional>
 
-#include "api/access/token_lease.h"
+#include "api/access/token_table.h"
 #include "base/lifetime.h"
 #include "http/router.h"
+#include "table/table_outbox.h"
+#include "table/token_lease.h"
 
 namespace twinwarp {
 
@@ -16,7 +18,8 @@ class AccessService {
  public:
   // `tokens` is null on a cluster without credentials. `incarnation` is unique.
   AccessService(TwinService& twin, const Clock& clock, VoterTable& table,
-                TokenTable* tokens, std::uint64_t incarnation);
+                Storage& storage, TokenTable* tokens,
+                std::uint64_t incarnation);
 
   VoterTable& get_table() const { return table_; }
   // Both are null without credentials.
@@ -42,19 +45,23 @@ class AccessService {
 
  private:
   struct PendingEntry {
-    pb::TableRows create_rows() const;
+    pb::TableRow create_row() const;
 
     std::string key;
     pb::AuditEntry entry;
   };
 
   PendingEntry create_entry(const HttpRequest& request);
+  void write_entry(const PendingEntry& pending, Duration timeout,
+                   const StatusCallback& done);
   // Nothing waits for this write.
   void record_status(PendingEntry pending, int status);
 
   TwinService& twin_;
   const Clock& clock_;
   VoterTable& table_;
+  // Has the entries of the requests that have run without the voters.
+  TableOutbox outbox_;
   TokenTable* const tokens_;
   const std::uint64_t incarnation_;
   std::optional<TokenLease> lease_;

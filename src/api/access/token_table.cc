@@ -9,6 +9,7 @@
 #include "api/field_parser.h"
 #include "rpc/message_codec.h"
 #include "table/table_keys.h"
+#include "table/token_lease.h"
 
 namespace twinwarp {
 namespace {
@@ -167,6 +168,12 @@ pb::TableRow TokenTable::create_revocation_row(const std::string& name,
   pb::TokenRecord record;
   record.set_name(name);
   return create_token_row(sha256, kRevokedTokenVersion, record);
+}
+
+void feed_token_table(TableStore& store, TokenTable& tokens) {
+  const pb::TableRows rows = read_token_rows(store);
+  for (const pb::TableRow& row : rows.rows()) tokens.merge_row(row);
+  store.set_row_listener(std::bind_front(&TokenTable::merge_row, &tokens));
 }
 
 }  // namespace twinwarp

@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "http/access_control.h"
-#include "table/table.pb.h"
+#include "table/table_store.h"
 
 namespace twinwarp {
 
@@ -64,5 +64,8 @@ class TokenTable {
   std::map<std::string, pb::TokenRecord> revoked_tokens_;
   std::map<std::string, SharedToken> valid_tokens_;
 };
+
+// Passes the token rows of `store` to `tokens`, now and whenever they change.
+void feed_token_table(TableStore& store, TokenTable& tokens);
 
 }  // namespace twinwarp

@@ -1,6 +1,5 @@
 """Cluster-wide tokens, their areas, and the audit log."""
 
-import contextlib
 import json
 import shutil
 import signal
@@ -289,36 +288,27 @@ def test_cluster_without_tokens_has_an_audit_log(cluster):
     assert (entry["token"], entry["path"]) == (None, "/v1/sources/gateway")
 
 
-def run_upgrade_requests_in_an_outage(cluster, methods):
-    """Sends them to node 5, which is no voter, and returns those with an entry."""
+def test_request_in_an_outage_is_recorded_after_its_node_restarts(start_cluster):
+    """Node 5 is no voter. Its upgrade restarts it, and then it is killed."""
+    cluster = start_cluster(plant=PLANT, node_count=6)
     for node in range(5):
         cluster.kill_node(node)
-    for method in methods:
-        response = cluster.send_request(method, "/v1/node/upgrade?id=7", node=5)
-        if response.status not in (200, 204):
-            raise RuntimeError(f"{method} has status={response.status}")
-    for node in range(5):
+    path = "/v1/node/upgrade?id=7"
+    assert cluster.send_request("PUT", path, node=5).status == 200
+    assert cluster.send_request("POST", path, node=5).status == 204
+    wait_until(
+        lambda: cluster.send_until_decided("GET", path, node=5).json["has_switched"]
+    )
+    assert cluster.send_request("PATCH", "/v1/settings", {}, node=5).status == 400
+    cluster.kill_node(5)
+    for node in range(6):
         cluster.start_node(node)
-    cluster.send_until_decided("DELETE", "/v1/sources/gateway", node=5)
 
-    def list_recorded_methods():
+    def list_requests():
         lines = cluster.send_until_decided("GET", "/v1/audit").body.splitlines()
-        entries = map(json.loads, lines)
-        return [x["method"] for x in entries if x["path"] == "/v1/node/upgrade"]
+        entries = [x for x in map(json.loads, lines) if x["path"] != "/v1/cluster"]
+        return [(x["method"], x["status"]) for x in entries]
 
-    with contextlib.suppress(TimeoutError):
-        wait_until(lambda: list_recorded_methods() == methods, timeout=10)
-    return list_recorded_methods()
-
-
-def test_request_in_an_outage_is_recorded_afterwards(start_cluster):
-    cluster = start_cluster(plant=PLANT, node_count=6)
-    assert run_upgrade_requests_in_an_outage(cluster, ["PUT"]) == ["PUT"]
-
-
-# Known issue: An operator's request during an outage can lack its audit entry.
-@pytest.mark.xfail(raises=AssertionError, strict=True)
-def test_request_in_an_outage_is_recorded_after_its_node_restarts(start_cluster):
-    cluster = start_cluster(plant=PLANT, node_count=6)
-    methods = ["PUT", "POST"]
-    assert run_upgrade_requests_in_an_outage(cluster, methods) == methods
+    wait_until(lambda: len(list_requests()) == 3)
+    check, switch, change = list_requests()
+    assert (check, switch[0], change[0]) == (("PUT", 200), "POST", "PATCH")

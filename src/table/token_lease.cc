@@ -1,4 +1,4 @@
-#include "api/access/token_lease.h"
+#include "table/token_lease.h"
 
 #include <algorithm>
 #include <memory>
@@ -18,6 +18,12 @@ constexpr Duration kTokenWriteTimeout = 2500 * kMillisecond;
 // different rates.
 constexpr Duration kHeldLeaseDuration = kTokenLeaseDuration / 10 * 9;
 
+std::uint64_t compute_rows_digest(const pb::TableRows& rows) {
+  return hash_bytes(rows.SerializeAsString());
+}
+
+}  // namespace
+
 pb::TableRows read_token_rows(TableStore& store) {
   pb::TableRows rows;
   const std::string end = get_prefix_end(kTokenRowPrefix);
@@ -29,18 +35,6 @@ pb::TableRows read_token_rows(TableStore& store) {
   return rows;
 }
 
-std::uint64_t compute_rows_digest(const pb::TableRows& rows) {
-  return hash_bytes(rows.SerializeAsString());
-}
-
-}  // namespace
-
-void feed_token_table(TableStore& store, TokenTable& tokens) {
-  const pb::TableRows rows = read_token_rows(store);
-  for (const pb::TableRow& row : rows.rows()) tokens.merge_row(row);
-  store.set_row_listener(std::bind_front(&TokenTable::merge_row, &tokens));
-}
-
 TokenLease::TokenLease(TwinService& twin, const Clock& clock, VoterTable& table)
     : twin_(twin), clock_(clock), table_(table) {
   table.get_tasks().schedule_timer(0, [this] { renew_periodically(); });
@@ -48,7 +42,7 @@ TokenLease::TokenLease(TwinService& twin, const Clock& clock, VoterTable& table)
       .register_service<pb::TokenLeaseRequest, pb::TokenLeaseReply>(
           [this](Peer, pb::TokenLeaseRequest& request,
                  const Callback<pb::TokenLeaseReply>& reply) {
-            await_lease([=, this](const absl::Status& status) {
+            const auto lend_lease = [=, this](const absl::Status& status) {
               if (!status.ok()) return reply(status);
               pb::TokenLeaseReply result;
               result.set_duration(expiry_time_ - clock_.get_monotonic_time());
@@ -56,7 +50,9 @@ TokenLease::TokenLease(TwinService& twin, const Clock& clock, VoterTable& table)
               if (compute_rows_digest(result.rows()) == request.known_digest())
                 result.clear_rows();
               reply(std::move(result));
-            });
+            };
+            request.needs_new_copy() ? await_new_copy(lend_lease)
+                                     : await_lease(lend_lease);
           });
 }
 
@@ -78,12 +74,37 @@ void TokenLease::extend_lease(Time expiry_time) {
     (*waiter)(absl::OkStatus());
 }
 
-void TokenLease::borrow_lease(NodeIndex parent, const StatusCallback& done) {
+void TokenLease::await_new_copy(const StatusCallback& done) {
+  copy_waiters_.push_back(done);
+  if (!is_copy_requested_) request_new_copy();
+}
+
+void TokenLease::request_new_copy() {
+  is_copy_requested_ = !copy_waiters_.empty();
+  if (!is_copy_requested_) return;
+  request_lease(/*needs_new_copy=*/true,
+                [this, waiters = std::exchange(copy_waiters_, {})](
+                    const absl::Status& status) {
+                  for (const StatusCallback& waiter : waiters) waiter(status);
+                  request_new_copy();
+                });
+}
+
+void TokenLease::request_lease(bool needs_new_copy,
+                               const StatusCallback& done) {
+  if (twin_.get_configuration().epoch() == 0)
+    return done(absl::UnavailableError("this node has no epoch yet"));
+  const std::vector<NodeIndex> parents =
+      find_tree_position(twin_.get_configuration(), twin_.get_node_index())
+          .parents;
+  if (parents.empty()) return renew_lease(done);
   pb::TokenLeaseRequest request;
+  request.set_needs_new_copy(needs_new_copy);
   request.set_known_digest(
       compute_rows_digest(read_token_rows(table_.get_store())));
   twin_.get_messenger().call_peer<pb::TokenLeaseReply>(
-      parent, Lane::kLive, request, kLeaseRenewalInterval,
+      parents[failure_count_ % parents.size()], Lane::kLive, request,
+      needs_new_copy ? kLeaseWaitTimeout : kLeaseRenewalInterval,
       [this, done, request_time = clock_.get_monotonic_time()](
           const absl::StatusOr<pb::TokenLeaseReply>& reply) {
         if (reply.ok()) {
@@ -91,6 +112,7 @@ void TokenLease::borrow_lease(NodeIndex parent, const StatusCallback& done) {
             table_.get_store().merge_rows(reply->rows().rows());
           extend_lease(request_time + reply->duration());
         }
+        if (!reply.ok() || !is_valid()) ++failure_count_;
         done(reply.status());
       });
 }
@@ -109,28 +131,15 @@ void TokenLease::renew_lease(const StatusCallback& done) {
 }
 
 void TokenLease::renew_periodically() {
-  const auto schedule_renewal = [this](Duration delay) {
-    table_.get_tasks().schedule_timer(delay, [this] { renew_periodically(); });
+  const auto schedule_renewal = [this](const absl::Status& status) {
+    table_.get_tasks().schedule_timer(
+        status.ok() && is_valid() ? kLeaseRenewalInterval : kLeaseRetryDelay,
+        [this] { renew_periodically(); });
   };
-  // Without an epoch no renewal can succeed.
-  if (twin_.get_configuration().epoch() == 0)
-    return schedule_renewal(kLeaseRetryDelay);
-  const auto finish_renewal = [this,
-                               schedule_renewal](const absl::Status& status) {
-    if (status.ok() && is_valid())
-      return schedule_renewal(kLeaseRenewalInterval);
-    ++failure_count_;
-    schedule_renewal(kLeaseRetryDelay);
-  };
-  const NodeIndex self = twin_.get_node_index();
-  const std::vector<NodeIndex> parents =
-      find_tree_position(twin_.get_configuration(), self).parents;
-  // A revocation that is in progress may not know an added node, and may not
-  // have reached its parent.
-  const bool is_new =
-      self >= twin_.get_genesis().node_count() && expiry_time_ == kMinTime;
-  if (parents.empty() || is_new) return renew_lease(finish_renewal);
-  borrow_lease(parents[failure_count_ % parents.size()], finish_renewal);
+  // A revocation that is in progress may not have reached the parent. It may
+  // not know this node, or have the confirmation of a disk that is lost.
+  if (expiry_time_ == kMinTime) return await_new_copy(schedule_renewal);
+  request_lease(/*needs_new_copy=*/false, schedule_renewal);
 }
 
 void TokenLease::publish_rows(const pb::TableRows& rows, Duration max_wait,

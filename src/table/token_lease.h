@@ -3,7 +3,6 @@
 #include <memory>
 #include <vector>
 
-#include "api/access/token_table.h"
 #include "table/voter_table.h"
 
 namespace twinwarp {
@@ -13,11 +12,10 @@ namespace twinwarp {
 // that does not respond.
 inline constexpr Duration kTokenLeaseDuration = 20 * kSecond;
 
-// Passes the token rows of `store` to `tokens`, now and whenever they change.
-void feed_token_table(TableStore& store, TokenTable& tokens);
+pb::TableRows read_token_rows(TableStore& store);
 
-// Keeps one node's TokenTable current; see feed_token_table. The lease passes
-// down the commit trees, so the voters' work does not grow with the cluster.
+// Keeps the token rows of one node's TableStore current. The lease passes down
+// the commit trees, so the voters' work does not grow with the cluster.
 class TokenLease {
  public:
   TokenLease(TwinService& twin, const Clock& clock, VoterTable& table);
@@ -38,7 +36,12 @@ class TokenLease {
 
  private:
   void renew_periodically();
-  void borrow_lease(NodeIndex parent, const StatusCallback& done);
+  // Asks a parent, or the voters if there is none. See TokenLeaseRequest for
+  // `needs_new_copy`.
+  void request_lease(bool needs_new_copy, const StatusCallback& done);
+  // Has the effect of renew_lease, but concurrent calls share one request.
+  void await_new_copy(const StatusCallback& done);
+  void request_new_copy();
   void extend_lease(Time expiry_time);
 
   TwinService& twin_;
@@ -47,6 +50,9 @@ class TokenLease {
   // Monotonic time, which includes suspensions.
   Time expiry_time_ = kMinTime;
   std::vector<std::shared_ptr<StatusCallback>> waiters_;
+  // Those that wait for the next request_new_copy.
+  std::vector<StatusCallback> copy_waiters_;
+  bool is_copy_requested_ = false;
   // Selects the parent.
   std::size_t failure_count_ = 0;
 };
