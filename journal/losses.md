@@ -21,3 +21,9 @@ Blocking is computed before and after starving, because each can cause the other
 | Reference plant, history of a catch-up | 2 h | 31.7 s, 31.0 s | 516 MiB |
 
 The nodes that store the history decode it, so a cluster divides that part. That was not measured.
+
+## A difference of 2 ms from the KPIs
+
+One trial of six found the waits 2 ms above the KPIs' shares. `WaitsEqualTheKpisOfRandomPlants` compared both for each station of 400 random plants, half of them with random readings and changes.
+The waits equal the stations' own counters to the nanosecond. The KPIs round each counter down to milliseconds at both ends of an interval, and divide by the sum of six such differences.
+So the shares have the error, and the losses are exact. Microseconds would overflow the sum of a large plant's counters within its limits, and change the answers for stored history.

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "plant/testing/test_plant.h"
+#include "plant/testing/random_plant.h"
 
 namespace twinwarp::plant {
 namespace {
@@ -107,6 +107,68 @@ TEST(LossesTest, MissingComponentIsChargedOnBothSidesOfTheAssembly) {
       kStopOfC, kHour);
   for (const char* const station : {"a", "join", "e"})
     EXPECT_NEAR(line.get_charged_seconds("c", station), 600, 60) << station;
+}
+
+// Runs `plant` through `end_time`, and returns the statuses at the start and
+// after each instant with an event or a reading, which is in a whole second.
+std::vector<LossStatus> record_statuses(TestPlant& plant, Time end_time) {
+  std::vector<LossStatus> statuses;
+  for (Snapshot snapshot = plant.take_snapshot(); snapshot.time < end_time;) {
+    for (const ObjectState& state : snapshot.objects) {
+      statuses.push_back(
+          derive_loss_status(plant.get_definition(), state, snapshot.time));
+    }
+    Time time = std::min(end_time, (snapshot.time / kSecond + 1) * kSecond);
+    for (const Event& event : snapshot.pending_events)
+      time = std::min(time, event.time);
+    snapshot = plant.run_until(time - kTestStartTime).take_snapshot();
+  }
+  return statuses;
+}
+
+TEST(LossesTest, WaitsEqualTheKpisOfRandomPlants) {
+  for (std::uint64_t seed = 0; seed < 100; ++seed) {
+    RandomPlant random(seed);
+    TestPlant plant(random.draw_valid_file());
+    const PlantDefinition& definition = plant.get_definition();
+    plant.add_readings(
+        random.draw_readings(definition, seed % 2 * 100, 2 * kMinute));
+    const Snapshot from =
+        plant.run_until(random.draw_index(kSecond) + 20 * kSecond)
+            .take_snapshot();
+    const Interval window = {from.time, from.time + 90 * kSecond};
+    const std::vector<LossStatus> statuses = record_statuses(plant, window.end);
+    const Snapshot to = plant.take_snapshot();
+    for (ObjectIndex index = 0; index < definition.objects.size(); ++index) {
+      if (!is_station(definition.objects[index].type)) continue;
+      LossAttributor attributor(std::nullopt, index);
+      attributor.add_window(definition, window, statuses);
+      const auto get_times = [&](const Snapshot& snapshot) {
+        Core core = StateView(snapshot.objects[index].bytes).get_core();
+        core.accumulate_until(snapshot.time);
+        return core.activity_times;
+      };
+      const KpiCounters first = count_object_kpis(definition, from, index);
+      const KpiCounters last = count_object_kpis(definition, to, index);
+      for (const auto& [activity, member] :
+           {std::pair(Activity::kStarved, &Loss::starved_time),
+            std::pair(Activity::kBlocked, &Loss::blocked_time)}) {
+        Duration wait = 0;
+        for (const Loss& loss : attributor.get_losses()) wait += loss.*member;
+        const auto activity_index = static_cast<std::size_t>(activity);
+        EXPECT_EQ(wait, get_times(to)[activity_index] -
+                            get_times(from)[activity_index])
+            << "seed=" << seed << " station=" << index;
+        // A KPI counter is rounded down to milliseconds at both ends.
+        const Duration kpi_wait =
+            (last.activity_milliseconds[activity_index] -
+             first.activity_milliseconds[activity_index]) *
+            kMillisecond;
+        EXPECT_LT(std::abs(wait - kpi_wait), kMillisecond)
+            << "seed=" << seed << " station=" << index;
+      }
+    }
+  }
 }
 
 }  // namespace
