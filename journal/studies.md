@@ -13,7 +13,16 @@ A planner asks where a change gains most, and what the least costly value is tha
 ## Screening
 
 Group screening drops a group whose joint change gains nothing. In a balanced line every group gains, because the stations stop limiting each other, so it was not built.
-Successive halving needs no such assumption. The finalists are reported only from fresh seeds, since the replications that selected them overstate their gain.
+Dropping single objects needs no such assumption. The finalists are reported only from fresh seeds, since the replications that selected them overstate their gain.
+
+| When an object is dropped | Result |
+|---|---|
+| Outside the best fifth after 2 replications, and the best 5 after 8 | The first design. It dropped a station that fails in one run of five and gains 300 jobs, for stations that gain 14. |
+| Its interval is below another's | Two runs without the failure agree, so their interval is 0 to 0. Not built. |
+| The same, with the reference's variance for the replications that it has not run | Dropped that station on 1 seed of 10, on which it gains in none of 30 replications |
+| **Its interval plus an allowance is below another's** | Chosen. The allowance is the reference's worst loss against its mean, times the highest probability of an outcome that n runs have not shown. |
+
+The reference's runs come first, and cost as much as one object. A failure that none of them has stays unknown, as it does to brute force.
 
 A search bisects with one value and no baseline in each stage: 7 stages for 120 values. Three values in each stage would halve the stages, but a comparison needs a baseline, which doubles the runs.
 

@@ -316,15 +316,24 @@ std::string format_comparison(const json& result, const json& area,
 
 std::string format_sensitivity(const json& entries) {
   constexpr std::size_t kMaxRowCount = 20;
-  TextTable rows = {{"object", "jobs gained", "replications", "confirmed"}};
+  TextTable rows = {
+      {"object", "jobs gained", "replications", "confirmed", "may be best"}};
   for (const json& entry : entries) {
     if (rows.size() > kMaxRowCount) break;
     rows.push_back({format_text(entry["object"]),
                     format_estimate(entry["gain"]),
                     entry["replication_count"].dump(),
-                    entry["is_confirmed"] ? "yes" : "no"});
+                    entry["is_confirmed"] ? "yes" : "no",
+                    entry["may_be_best"] ? "yes" : "no"});
   }
-  return format_table(rows);
+  const auto candidate_count = std::count_if(
+      entries.begin(), entries.end(),
+      [](const json& entry) { return entry["may_be_best"].get<bool>(); });
+  if (candidate_count < 2) return format_table(rows);
+  return fmt::format(
+      "{}These runs do not separate {} objects; any of them may be the best. "
+      "Choose a longer horizon or more replications.\n",
+      format_table(rows), candidate_count);
 }
 
 std::string format_search(const json& search) {

@@ -7,7 +7,7 @@
 #include "plant/definition/names.h"
 #include "plant/definition/parameters.h"
 #include "scenario/request.h"
-#include "scenario/statistics/statistics.h"
+#include "scenario/sensitivity.h"
 #include "scenario/store/result_reader.h"
 #include "scenario/study.h"
 
@@ -17,7 +17,7 @@ namespace {
 using nlohmann::json;
 
 constexpr int kMaxCandidateCount = 1000;
-constexpr Duration kMaxStudyDuration = 10 * kMaxSimulatedDuration;
+constexpr Duration kMaxStudyDuration = 100 * kMaxSimulatedDuration;
 // A search has the coarsest resolution that gives it this many steps.
 constexpr double kMinSearchStepCount = 50;
 
@@ -155,39 +155,23 @@ absl::Status parse_search(const plant::PlantDefinition& plant,
   return absl::OkStatus();
 }
 
-json describe_gain(const pb::SensitivityPlan::Candidate& candidate,
-                   const std::vector<float>& gains, bool is_confirmed) {
-  MeanEstimator estimator;
-  for (const float gain : gains) estimator.add_sample(gain);
-  const Estimate estimate = create_estimate(
-      static_cast<float>(estimator.get_mean().value()),
-      static_cast<float>(estimator.compute_half_width().value_or(NAN)));
-  return {{"object", candidate.object_name()},
-          {"gain",
-           {{"mean", *estimate.mean},
-            {"low", estimate.low ? json(*estimate.low) : json()},
-            {"high", estimate.high ? json(*estimate.high) : json()}}},
-          {"replication_count", gains.size()},
-          {"is_confirmed", is_confirmed}};
-}
-
 json describe_sensitivity(const pb::ScenarioRequest& request,
                           const pb::ScenarioResult& result) {
-  const auto finalists = list_candidate_gains(request, result);
-  std::vector<json> entries;
-  for (const auto& candidate : request.study().sensitivity().candidates()) {
-    // The replications that have selected a finalist overstate its gain.
-    const bool is_finalist = entries.size() < finalists.size();
-    entries.push_back(describe_gain(
-        candidate,
-        is_finalist
-            ? finalists[entries.size()]
-            : std::vector(candidate.gains().begin(), candidate.gains().end()),
-        is_finalist));
+  json entries = json::array();
+  for (const RankedCandidate& candidate : rank_candidates(request, result)) {
+    const MeanEstimator& gains = candidate.gains;
+    const Estimate gain = create_estimate(
+        static_cast<float>(gains.get_mean().value()),
+        static_cast<float>(gains.compute_half_width().value_or(NAN)));
+    entries.push_back({{"object", candidate.object_name},
+                       {"gain",
+                        {{"mean", *gain.mean},
+                         {"low", gain.low ? json(*gain.low) : json()},
+                         {"high", gain.high ? json(*gain.high) : json()}}},
+                       {"replication_count", gains.get_count()},
+                       {"is_confirmed", candidate.is_finalist},
+                       {"may_be_best", candidate.may_be_best}});
   }
-  std::ranges::stable_sort(
-      entries.begin(), entries.begin() + std::ssize(finalists), std::greater(),
-      [](const json& entry) { return entry["gain"]["mean"].get<double>(); });
   return entries;
 }
 

@@ -13,6 +13,7 @@ class MeanEstimator {
  public:
   void add_sample(double value);
 
+  std::uint64_t get_count() const { return count_; }
   // Absent without a sample.
   std::optional<double> get_mean() const;
 

@@ -37,7 +37,7 @@ def test_form_runs_both_studies(start_cluster, browser):
     browser.enter_text("[name$='value']", "*0.9")
     browser.click_control("Run")
     text = browser.wait_for_text(".scenario-details", "Jobs gained")
-    assert re.search(r"Replications\s+s3\s+\+3\d", text)
+    assert re.search(r"May be best\s+s3\s+\+3\d", text)
 
     browser.select_option("[name='study']", "search")
     browser.enter_text(".settings [name='target']", "1000")

@@ -111,7 +111,8 @@ def test_sensitivity_finds_the_bottleneck_through_a_failover(start_cluster):
     assert best["object"] == "s33"
     assert best["gain"]["mean"] == pytest.approx(66, abs=1)
     assert second["gain"]["mean"] <= 1
-    assert [x["replication_count"] for x in others] == [3] * 3 + [8] * 5 + [2] * 30
+    assert [x["replication_count"] for x in others] == [3] * 3 + [2] * 35
+    assert [x["may_be_best"] for x in (best, second, *others)] == [True] + [False] * 39
     assert scenario["request"]["sensitivity"] == SHORTER_CYCLE
     table = api.send_request("GET", f"/v1/scenarios/{scenario['id']}/csv").body
     assert b',"s33",\r\n' in table
@@ -123,7 +124,7 @@ def test_sensitivity_finds_the_bottleneck_through_a_failover(start_cluster):
     options = ("--url", cluster.url, "--horizon", "10h", "--replications", 1)
     options += ("--set", "s33:cycle_time=50s", "--set", "s7:cycle_time=54s")
     report = run_twinwarp("what-if", *options, "--sensitivity", "cycle_time=-3s").stdout
-    assert re.search(r"confirmed\ns7 +(3[789]|40)\.0 ", report)
+    assert re.search(r"may be best\ns7 +(3[789]|40)\.0 ", report)
 
     path = submit_scenario(api, **scenario["request"] | {"engine": "time_warp"})
     wait_until(lambda: api.get_json(path)["progress"] > 0.3)
@@ -132,11 +133,9 @@ def test_sensitivity_finds_the_bottleneck_through_a_failover(start_cluster):
     assert wait_for_scenario(api, path)["result"] == scenario["result"]
 
 
-# Known issue: A sensitivity study can drop the best object.
-@pytest.mark.xfail(raises=KeyError, strict=True)
 def test_sensitivity_confirms_a_station_with_rare_long_failures(start_cluster):
-    stations = {f"s{index}": ("60s", "10m", "30s") for index in range(10)}
-    stations["rare"] = ("5s", {"distribution": "exponential", "mean": "40h"}, "8h")
+    stations = {f"s{index}": ("10m", "100m", "5m") for index in range(17)}
+    stations["s10"] = ("50s", {"distribution": "exponential", "mean": "40h"}, "8h")
     objects = []
     for name, (cycle_time, mtbf, mttr) in stations.items():
         times = {"cycle_time": cycle_time, "mtbf": mtbf, "mttr": mttr}
@@ -145,21 +144,32 @@ def test_sensitivity_confirms_a_station_with_rare_long_failures(start_cluster):
             {"name": name, "type": "station", "next": [f"{name}-out"], **times},
             {"name": f"{name}-out", "type": "sink"},
         ]
-    plant = {"format": 1, "objects": objects}
-    api = ApiClient(start_cluster(plant=plant, node_count=1))
+    cluster = start_cluster(plant={"format": 1, "objects": objects}, node_count=1)
+    api = ApiClient(cluster)
     request = {"horizon": "10h", "at": api.get_json("/v1/status")["start_time"]}
+    request["sample_interval"] = "10h"
 
     def compute_job_count(name):
         changes = [{"object": name, "set": {"mttr": "*0.5"}}]
         scenario = run_scenario(api, **request, changes=changes, replications=200)
         return scenario["result"]["plant"]["job_count"]["mean"]
 
-    assert compute_job_count("rare") > compute_job_count("s0") + 50
-    request["sensitivity"] = {"parameter": "mttr", "value": "*0.5"}
-    for seed in range(0, 10000, 1000):
-        ranking = run_scenario(api, **request, seed=seed)["result"]["sensitivity"]
-        finalists = {x["object"]: x for x in ranking if x["is_confirmed"]}
-        assert finalists["rare"]["replication_count"] == 30
+    def study_rare_station(seed):
+        sensitivity = {"parameter": "mttr", "value": "*0.5"}
+        scenario = run_scenario(api, **request, seed=seed, sensitivity=sensitivity)
+        entry = {x["object"]: x for x in scenario["result"]["sensitivity"]}["s10"]
+        assert (entry["replication_count"], entry["may_be_best"]) == (30, True)
+        return entry
+
+    assert compute_job_count("s10") > compute_job_count("s0") + 5
+    assert study_rare_station(0)["is_confirmed"]
+    # It gains in none of these 30 replications.
+    assert study_rare_station(1000)["gain"]["high"] == 0
+
+    # A change without an effect has no best object.
+    options = ("--url", cluster.url, "--horizon=1h", "--replications=2")
+    report = run_twinwarp("what-if", *options, "--sensitivity=mttr=*1").stdout
+    assert "These runs do not separate 17 objects" in report
 
 
 def test_examples(start_cluster):

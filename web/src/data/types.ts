@@ -363,6 +363,7 @@ export interface ScenarioResult extends Outcome {
     gain: Interval;
     replication_count: number;
     is_confirmed: boolean;
+    may_be_best: boolean;
   }[];
   from: string;
   to: string;

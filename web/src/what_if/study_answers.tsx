@@ -30,16 +30,26 @@ export function StudyAnswer(props: { result: ScenarioResult }): VNode | null {
   const { search, sensitivity, replication_count: runCount } = props.result;
   if (search) return <SearchTile search={search} runCount={runCount} />;
   if (!sensitivity) return null;
+  const candidateCount = sensitivity.filter((x) => x.may_be_best).length;
   return (
-    <Table
-      columns={["Object", "Jobs gained", "Replications"]}
-      rows={sensitivity
-        .slice(0, MAX_ROW_COUNT)
-        .map((entry) => [
-          <PlantLink kind="object" name={entry.object} />,
-          <IntervalCell kpi="job_count" interval={entry.gain} isDifference />,
-          `${entry.replication_count}, ${entry.is_confirmed ? "with fresh seeds" : "then dropped"}`,
-        ])}
-    />
+    <>
+      {candidateCount > 1 && (
+        <p class="note">
+          These runs do not separate {candidateCount} objects; any of them may
+          be the best.
+        </p>
+      )}
+      <Table
+        columns={["Object", "Jobs gained", "Replications", "May be best"]}
+        rows={sensitivity
+          .slice(0, MAX_ROW_COUNT)
+          .map((entry) => [
+            <PlantLink kind="object" name={entry.object} />,
+            <IntervalCell kpi="job_count" interval={entry.gain} isDifference />,
+            `${entry.replication_count}${entry.is_confirmed ? ", with fresh seeds" : ""}`,
+            entry.may_be_best ? "yes" : "no",
+          ])}
+      />
+    </>
   );
 }
