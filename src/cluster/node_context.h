@@ -32,6 +32,13 @@ struct NodeContext {
   }
   // The silence after which a primary or the coordinator loses that role.
   Duration get_silence_timeout() const { return get_failure_timeout() / 2; }
+  // The same for a primary for which commit waits.
+  Duration get_takeover_timeout() const {
+    const Duration setting = get_settings().takeover_timeout();
+    return setting == 0 ? get_silence_timeout()
+                        : std::min(get_silence_timeout(),
+                                   backoff.get_timeout(2 * setting) / 2);
+  }
   // The silence after which a node loses its replicas.
   Duration get_eviction_timeout() const {
     const Duration timeout = get_failure_timeout();

@@ -56,13 +56,15 @@ std::vector<std::uint64_t> list_batch_counts(const pb::Report& report) {
 
 CommitDriver::CommitDriver(const NodeContext& context, Proposer& proposer,
                            const ClusterClock& clock, SourceTable& sources,
-                           Time& reopen_end_time, LatenessPacer& pacer)
+                           Time& reopen_end_time, LatenessPacer& pacer,
+                           pb::EarlierWaves earlier_waves)
     : context_(context),
       proposer_(proposer),
       clock_(clock),
       sources_(sources),
       reopen_end_time_(reopen_end_time),
       pacer_(pacer),
+      all_waves_(std::move(earlier_waves)),
       commit_time_(proposer.get_commit_time()),
       final_time_(commit_time_),
       close_time_(commit_time_),
@@ -72,7 +74,9 @@ bool CommitDriver::advance_bulk_steps() {
   const Time now = context_.get_running_time();
   const bool is_gaining = bulk_steps_.record_progress(final_time_, now);
   // However short the epochs are, each advances the commit point.
-  if (!waves_.empty() || final_time_ == initial_commit_time_) {
+  // A term that continues may have history far beyond an earlier close time.
+  if (!waves_.empty() || final_time_ == initial_commit_time_ ||
+      !has_closed_earlier_time_) {
     return bulk_steps_.is_active();
   }
   if (!bulk_steps_.is_active() &&
@@ -292,10 +296,14 @@ void CommitDriver::confirm_waves(Duration duration) {
       std::max(confirmation_end_time_, context_.get_running_time() + duration);
 }
 
+Duration CommitDriver::get_wave_age() const {
+  return waves_.empty()
+             ? 0
+             : context_.get_running_time() - waves_.front().start_time;
+}
+
 bool CommitDriver::is_stalled() const {
-  return !waves_.empty() &&
-         context_.get_running_time() - waves_.front().start_time >
-             kStallDuration;
+  return get_wave_age() > kStallDuration;
 }
 
 Duration CommitDriver::get_min_change_interval() const {
@@ -374,6 +382,9 @@ void CommitDriver::start_wave(std::optional<Time> bulk_split_time) {
   wave.set_confirmed_number(confirmed_wave_number_);
   wave.set_number(++wave_number_);
   wave.set_close_time(close_time_);
+  all_waves_.set_count(all_waves_.count() + 1);
+  has_closed_earlier_time_ |= close_time_ >= all_waves_.close_time();
+  if (has_closed_earlier_time_) all_waves_.set_close_time(close_time_);
   wave.set_final_time(final_time_);
   wave.set_is_bulk(bulk_steps_.is_active());
   if (bulk_split_time) wave.set_bulk_split_time(*bulk_split_time);

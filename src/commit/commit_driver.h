@@ -31,7 +31,8 @@ class CommitDriver {
   // It lowers that time when `lateness` is lowered.
   CommitDriver(const NodeContext& context, Proposer& proposer,
                const ClusterClock& clock, SourceTable& sources,
-               Time& reopen_end_time, LatenessPacer& pacer);
+               Time& reopen_end_time, LatenessPacer& pacer,
+               pb::EarlierWaves earlier_waves);
 
   // Starts a wave if one is due. Cheap; called after anything that may matter.
   void advance_round();
@@ -52,6 +53,14 @@ class CommitDriver {
     TWINWARP_CHECK(time >= close_time_);
     time_limit_ = time;
   }
+  // Whether the primaries could continue their terms in an epoch that starts
+  // now.
+  bool may_continue_terms() const {
+    return !bulk_steps_.is_active() &&
+           final_time_ == proposer_.get_commit_time();
+  }
+  // Includes those of this epoch.
+  const pb::EarlierWaves& get_waves() const { return all_waves_; }
   // The report of the last wave.
   const std::optional<pb::Report>& get_report() const { return report_; }
 
@@ -65,6 +74,8 @@ class CommitDriver {
   pb::FlowLimit get_flow_limit() const {
     return flow_.get_directive().value_or(pb::FlowDirective()).limit();
   }
+  // Of the oldest wave that a primary has not answered; 0 without one.
+  Duration get_wave_age() const;
   bool is_stalled() const;
   // How long after the last change of the settings or the plant the next may
   // start. Each needs an epoch, and so would add to the stalls before it.
@@ -106,6 +117,9 @@ class CommitDriver {
   // The waves that some primary has not answered.
   std::deque<Wave> waves_;
   std::uint64_t wave_number_ = 0;
+  pb::EarlierWaves all_waves_;
+  // No wave of an earlier epoch has closed a later time than the last wave.
+  bool has_closed_earlier_time_ = !all_waves_.has_close_time();
   // The last wave that every node has answered.
   std::uint64_t broadcast_wave_number_ = 0;
   // The last such wave after which a quorum has confirmed the ballot.

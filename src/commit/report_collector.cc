@@ -6,6 +6,7 @@
 #include "base/check.h"
 #include "flow/flow_controller.h"
 #include "placement/placement.h"
+#include "placement/terms.h"
 
 namespace twinwarp {
 namespace {
@@ -80,11 +81,16 @@ void add_awaited_node(NodeIndex node, pb::Report& report) {
   }
 }
 
-ReportCollector::ReportCollector(const pb::Configuration& configuration)
-    : primaries_(list_primaries(configuration)) {
+ReportCollector::ReportCollector(const pb::Configuration& configuration) {
+  for (const NodeIndex node : list_primaries(configuration)) {
+    const bool is_recovering = !is_term_continued(configuration, node);
+    next_waves_[node] = is_recovering ? 0 : 1;
+    recovering_count_ += is_recovering ? 1 : 0;
+  }
+  if (recovering_count_ == 0) first_wave_ = 1;
   for (const pb::Member& member : configuration.members()) {
     if (is_participant(configuration, member.index()) &&
-        !primaries_.contains(member.index())) {
+        !next_waves_.contains(member.index())) {
       latest_reports_[member.index()];
     }
   }
@@ -92,10 +98,11 @@ ReportCollector::ReportCollector(const pb::Configuration& configuration)
 
 std::optional<pb::Report> ReportCollector::add_report(NodeIndex node,
                                                       pb::Report report) {
-  if (!primaries_.contains(node)) {
+  if (!next_waves_.contains(node)) {
     latest_reports_.at(node) = std::move(report);
     return std::nullopt;
   }
+  ++next_waves_.at(node);
   const std::uint64_t index = report.wave() - first_wave_;
   if (index == waves_.size()) waves_.emplace_back();
   Wave& wave = waves_.at(index);
@@ -106,7 +113,9 @@ std::optional<pb::Report> ReportCollector::add_report(NodeIndex node,
     merge_gvt(wave.merged, report);
     merge_health(wave.merged, report);
   }
-  if (wave.report_count < primaries_.size()) return std::nullopt;
+  if (wave.report_count <
+      (first_wave_ == 0 ? recovering_count_ : next_waves_.size()))
+    return std::nullopt;
   TWINWARP_CHECK(index == 0);
   pb::Report merged = std::move(wave.merged);
   waves_.pop_front();
@@ -118,6 +127,14 @@ std::optional<pb::Report> ReportCollector::add_report(NodeIndex node,
       merged.set_missing_segment_count(merged.missing_segment_count() + 1);
   }
   return merged;
+}
+
+std::vector<NodeIndex> ReportCollector::list_awaited_primaries() const {
+  std::vector<NodeIndex> nodes;
+  for (const auto& [node, wave] : next_waves_) {
+    if (wave == first_wave_) nodes.push_back(node);
+  }
+  return nodes;
 }
 
 std::uint64_t ReportCollector::get_broadcast_wave() const {

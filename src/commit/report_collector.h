@@ -5,7 +5,7 @@
 #include <deque>
 #include <map>
 #include <optional>
-#include <set>
+#include <vector>
 
 #include "cluster/control.pb.h"
 #include "transport/network.h"
@@ -25,11 +25,14 @@ class ReportCollector {
   explicit ReportCollector(const pb::Configuration& configuration);
 
   // Returns the merged report of the wave that `report` completes, if any.
-  // Requires: each node reports each wave once and in order, from wave 0.
+  // Requires: each node reports each wave once and in order. It starts with
+  // wave 0, except that a primary that continues its term starts with wave 1.
   std::optional<pb::Report> add_report(NodeIndex node, pb::Report report);
 
-  // Whether add_report has returned wave 0.
+  // Whether add_report has returned wave 0, or no primary has to report it.
   bool is_recovery_reported() const { return first_wave_ > 0; }
+  // The primaries for which the first incomplete wave waits.
+  std::vector<NodeIndex> list_awaited_primaries() const;
   // The last wave that every participant has reported; 0 before the first.
   std::uint64_t get_broadcast_wave() const;
 
@@ -39,7 +42,10 @@ class ReportCollector {
     std::size_t report_count = 0;
   };
 
-  const std::set<NodeIndex> primaries_;
+  // By primary: the wave that it reports next.
+  std::map<NodeIndex, std::uint64_t> next_waves_;
+  // The primaries that continue no term.
+  std::size_t recovering_count_ = 0;
   // The waves that some primaries have reported, from first_wave_ on.
   std::deque<Wave> waves_;
   std::uint64_t first_wave_ = 0;

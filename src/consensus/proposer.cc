@@ -77,15 +77,12 @@ void Proposer::write_commit_time(Time commit_time,
 void Proposer::write_state(absl::FunctionRef<void(pb::ControlState&)> modify,
                            std::function<void()> done) {
   TWINWARP_CHECK(phase_ == Phase::kAccept);
-  const std::uint64_t epoch = state_.configuration().epoch();
   const int source_count = state_.sources_size();
   modify(state_);
   if (state_.sources_size() > source_count) {
     lowest_watermark_.reset();
     value_.clear_lowest_watermark();
   }
-  // An epoch starts with replicas that are final through the commit time.
-  if (state_.configuration().epoch() != epoch) value_.clear_batch_counts();
   value_.mutable_version()->set_sequence(value_.version().sequence() + 1);
   *value_.mutable_state_version() = value_.version();
   for (auto& [voter, link] : voters_) link.has_state = false;

@@ -44,6 +44,10 @@ class Proposer {
   // poll, a node that is cut off would depose its successor when it returns.
   std::optional<Handover> create_handover() const;
 
+  // Whether no other ballot was won since that of the constructor's `handover`.
+  // Requires: on_elected has run.
+  bool has_handover() const { return handover_.has_value(); }
+
   void tick();
   bool has_failed() const { return has_failed_; }
   // Whether this node may have been recorded as the leader by a voter.

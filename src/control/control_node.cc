@@ -91,7 +91,7 @@ ControlNode::ControlNode(const NodeContext& context, const ClusterView& view,
 
 void ControlNode::tick() {
   voter_.tick();
-  std::optional<Proposer::Handover> handover;
+  Coordinator::Handover handover;
   if (coordinator_) {
     coordinator_->tick();
     if (coordinator_->should_continue())

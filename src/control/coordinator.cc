@@ -17,6 +17,7 @@
 #include "membership/disk_replacement.h"
 #include "placement/placement.h"
 #include "placement/primary_selection.h"
+#include "placement/terms.h"
 #include "placement/zones.h"
 #include "sources/hold_registrar.h"
 
@@ -30,6 +31,8 @@ constexpr Duration kRecountDuration = 500 * kMillisecond;
 constexpr Duration kPrimaryReturnDelay = kSecond;
 constexpr int kPrimaryReturnFactor = 50;
 constexpr Duration kSupervisionInterval = 20 * kMillisecond;
+// If a wave waits for more, the cause is common, and probes would add to it.
+constexpr std::size_t kMaxProbedPrimaryCount = 6;
 
 void record_clock_sample(ClusterClock& clock, NodeIndex voter,
                          const pb::VoterReply& reply, Time request_time) {
@@ -42,11 +45,12 @@ void record_clock_sample(ClusterClock& clock, NodeIndex voter,
 }  // namespace
 
 Coordinator::Coordinator(const NodeContext& context, CoordinatorState& state,
-                         std::optional<Proposer::Handover> handover)
+                         Handover handover)
     : context_(context),
       state_(state),
       membership_(state.membership),
       clock_(state.clock),
+      last_epoch_(std::move(handover.last_epoch)),
       proposer_(
           context, std::bind_front(record_clock_sample, std::ref(clock_)),
           membership_.get_highest_epoch(),
@@ -54,8 +58,18 @@ Coordinator::Coordinator(const NodeContext& context, CoordinatorState& state,
             activate_settings(context_, proposer_,
                               [this] { finish_election(); });
           },
-          std::move(handover)) {
+          std::move(handover.ballot)) {
   clock_.reset_bound();
+}
+
+Coordinator::Handover Coordinator::create_handover() const {
+  Handover handover{proposer_.create_handover()};
+  if (has_ended_for_placement_ && machine_.get_phase() != Phase::kBlocked &&
+      (!driver_ || (driver_->may_continue_terms() && switcher_->is_idle()))) {
+    handover.last_epoch = {configuration_,
+                           driver_ ? driver_->get_waves() : earlier_waves_};
+  }
+  return handover;
 }
 
 void Coordinator::finish_election() {
@@ -72,6 +86,7 @@ void Coordinator::tick() {
   proposer_.tick();
   if (!is_elected() || has_ended()) return;
   if (machine_.get_phase() == Phase::kCheckingHealth) return check_health();
+  suspect_awaited_primaries();
   membership_.probe_suspects();
   if (switcher_ && switcher_->needs_new_epoch()) return machine_.end_epoch();
   // An epoch outlasts a pause of all nodes, but only a new one records
@@ -88,6 +103,23 @@ void Coordinator::tick() {
     supervise_epoch();
   }
   if (driver_) driver_->advance_round();
+}
+
+// The waves so detect a silent primary without any message of their own.
+void Coordinator::suspect_awaited_primaries() {
+  // Until some node has been silent, one that is late is more likely busy.
+  if (context_.get_settings().takeover_timeout() == 0 || !reports_ ||
+      std::ranges::none_of(configuration_.members(), &pb::Member::is_demoted)) {
+    return;
+  }
+  const Duration age = machine_.get_phase() == Phase::kRecovering
+                           ? machine_.get_phase_age(context_.get_running_time())
+                           : (driver_ ? driver_->get_wave_age() : 0);
+  std::vector<NodeIndex> nodes;
+  if (age >= context_.get_takeover_timeout() / 2)
+    nodes = reports_->list_awaited_primaries();
+  if (nodes.size() > kMaxProbedPrimaryCount) nodes.clear();
+  membership_.set_awaited_primaries(std::move(nodes), age);
 }
 
 bool Coordinator::has_urgent_step() const {
@@ -352,10 +384,11 @@ void Coordinator::handle_update(pb::NodeUpdate& update) {
                       std::back_inserter(early_watermarks_));
   }
   for (pb::Report& report : *update.mutable_reports()) {
-    // The activation has not waited for this node, which is no primary.
+    // The activation does not wait for this node, which recovers no LP.
     if (report.wave() == 0 && !report.problems().empty() &&
-        reports_->is_recovery_reported() &&
-        machine_.get_phase() != Phase::kBlocked) {
+        (is_term_continued(configuration_, update.node()) ||
+         (reports_->is_recovery_reported() &&
+          machine_.get_phase() != Phase::kBlocked))) {
       return machine_.end_epoch();
     }
     if (report.has_machine_load())
@@ -414,6 +447,7 @@ void Coordinator::start_recovery() {
   configuration_.set_coordinator(context_.get_index());
   *configuration_.mutable_voters() = context_.genesis.voters();
   membership_.set_lost_nodes(get_lost_nodes());
+  std::set<NodeIndex> suspects = membership_.list_reported_suspects();
   std::uint32_t active_count = 0;
   for (pb::Member& member : membership_.finish_health_check(
            configuration_.epoch(), get_excluded_nodes(),
@@ -464,6 +498,7 @@ void Coordinator::start_recovery() {
   }
   set_epoch_ends(previous, proposer_.get_value(), state_.complete_epoch,
                  configuration_);
+  choose_terms(std::move(suspects));
 
   reports_.emplace(configuration_);
   recovery_meter_.emplace(context_.get_running_time());
@@ -475,6 +510,7 @@ void Coordinator::start_recovery() {
   *recover.mutable_previous() = previous;
   *recover.mutable_batch_counts() = proposer_.get_value().batch_counts();
   *recover.mutable_next() = configuration_;
+  *recover.mutable_earlier_waves() = earlier_waves_;
   *recover.mutable_previous_disk_owners() = proposer_.get_state().disk_owners();
   *recover.mutable_next_disk_owners() = create_disk_owners();
   *recover.mutable_switches() = proposer_.get_state().switches();
@@ -483,6 +519,22 @@ void Coordinator::start_recovery() {
   }
   directive.set_compressed_recover(compress_bytes(serialize_message(recover)));
   context_.messenger.send_message(context_.get_index(), directive);
+  if (reports_->is_recovery_reported()) activate_epoch();
+}
+
+void Coordinator::choose_terms(std::set<NodeIndex> suspects) {
+  const std::optional<LastEpoch> last = std::exchange(last_epoch_, {});
+  const pb::Settings& settings = configuration_.settings();
+  // Without the handover, another coordinator may have begun an epoch.
+  if (!last || !proposer_.has_handover() || settings.takeover_timeout() == 0 ||
+      settings.version() != last->configuration.settings().version()) {
+    return;
+  }
+  continue_terms(last->configuration,
+                 proposer_.get_state().configuration().epoch(),
+                 std::move(suspects), configuration_);
+  if (get_oldest_term(configuration_) < configuration_.epoch())
+    earlier_waves_ = last->waves;
 }
 
 void Coordinator::block_epoch(BlockingCause cause, bool should_resign) {
@@ -544,7 +596,7 @@ void Coordinator::activate_epoch() {
         get_pacing_duration(), context_.get_running_time());
     holds_.start_epoch();
     driver_.emplace(context_, proposer_, clock_, state_.sources,
-                    state_.reopen_end_time, state_.pacer);
+                    state_.reopen_end_time, state_.pacer, earlier_waves_);
     switcher_.emplace(context_, proposer_, clock_, *driver_,
                       state_.change_time);
     for (const pb::Grant& grant : std::exchange(early_grants_, {}))
@@ -572,12 +624,14 @@ void Coordinator::supervise_epoch() {
   if (driver_) supervise_commit();
   membership_.send_probes(machine_.get_phase() == Phase::kBlocked);
   const pb::Member& self = *find_member(configuration_, context_.get_index());
+  const bool is_superseded =
+      membership_.get_highest_epoch() > configuration_.epoch();
+  has_ended_for_placement_ =
+      !is_superseded && (supervise_membership() || supervise_primaries());
   machine_.supervise_epoch(
       {.is_demoted = membership_.take_own_demotion(),
        .is_relieved = self.state() == pb::Member::RELIEVED,
-       .needs_new_epoch =
-           membership_.get_highest_epoch() > configuration_.epoch() ||
-           supervise_membership() || supervise_primaries()},
+       .needs_new_epoch = is_superseded || has_ended_for_placement_},
       context_.get_running_time());
 }
 

@@ -27,9 +27,19 @@ namespace twinwarp {
 // It does the I/O for a CoordinatorMachine.
 class Coordinator {
  public:
+  // The last epoch that has begun, whose terms the next one may continue.
+  struct LastEpoch {
+    pb::Configuration configuration;
+    pb::EarlierWaves waves;
+  };
+  struct Handover {
+    std::optional<Proposer::Handover> ballot;
+    std::optional<LastEpoch> last_epoch;
+  };
+
   // `handover` is that of this node's last coordinator, if it has just ended.
   Coordinator(const NodeContext& context, CoordinatorState& state,
-              std::optional<Proposer::Handover> handover = std::nullopt);
+              Handover handover);
 
   void tick();
   // Whether a tick now would shorten a stall.
@@ -45,9 +55,7 @@ class Coordinator {
   bool has_resigned() const {
     return machine_.get_outcome() == Outcome::kResign;
   }
-  std::optional<Proposer::Handover> create_handover() const {
-    return proposer_.create_handover();
-  }
+  Handover create_handover() const;
   bool has_ballot() const { return proposer_.has_ballot(); }
   // Whether the epoch is activated; the functions below require it.
   bool is_running() const { return driver_.has_value(); }
@@ -102,8 +110,11 @@ class Coordinator {
   using Outcome = CoordinatorMachine::Outcome;
 
   void finish_election();
+  void suspect_awaited_primaries();
   void check_health();
   void start_recovery();
+  // `suspects` may have lost a message of the last epoch.
+  void choose_terms(std::set<NodeIndex> suspects);
   void handle_update(pb::NodeUpdate& update);
   // For each result of ReportCollector::add_report.
   void handle_report(const pb::Report& report);
@@ -143,6 +154,11 @@ class Coordinator {
   // By clock_, from the start of the recovery on.
   Time last_tick_time_ = 0;
   pb::Configuration configuration_;
+  // Until the recovery starts.
+  std::optional<LastEpoch> last_epoch_;
+  pb::EarlierWaves earlier_waves_;
+  // The epoch has ended because members or primaries must change.
+  bool has_ended_for_placement_ = false;
   Proposer proposer_;
   HoldManager holds_{context_, proposer_, clock_, state_.sources};
   FenceTable fences_{context_.clock, [this] { return proposer_.get_ballot(); }};

@@ -52,6 +52,9 @@ class CoordinatorMachine {
       : attempts_(attempts), start_times_{{Phase::kElecting, now}} {}
 
   Phase get_phase() const { return phase_; }
+  Duration get_phase_age(Time now) const {
+    return now - start_times_.at(phase_);
+  }
   Outcome get_outcome() const { return outcome_; }
 
   void finish_election(Time now);
@@ -75,9 +78,6 @@ class CoordinatorMachine {
 
  private:
   void change_phase(Phase from, Phase to, Time now);
-  Duration get_phase_age(Time now) const {
-    return now - start_times_.at(phase_);
-  }
 
   RecoveryAttempts& attempts_;
   Phase phase_ = Phase::kElecting;

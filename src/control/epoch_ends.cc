@@ -1,5 +1,7 @@
 #include "control/epoch_ends.h"
 
+#include "placement/terms.h"
+
 namespace twinwarp {
 
 void set_epoch_ends(const pb::Configuration& previous,
@@ -10,10 +12,8 @@ void set_epoch_ends(const pb::Configuration& previous,
   ends = previous.epoch_ends();
   // An epoch that committed nothing shares the end of its predecessor.
   if (ends.empty() || ends.rbegin()->time() < value.commit_time()) {
-    pb::CommitPoint& end = *ends.Add();
-    end.set_epoch(previous.epoch());
-    end.set_time(value.commit_time());
-    *end.mutable_batch_counts() = value.batch_counts();
+    *ends.Add() =
+        create_epoch_end(previous, value.commit_time(), value.batch_counts());
   }
   int omitted_count = 0;
   while (ends.size() - omitted_count > kSpareEpochEndCount &&
@@ -25,6 +25,7 @@ void set_epoch_ends(const pb::Configuration& previous,
   for (int index = 1;
        index < ends.size() && ends[index].epoch() <= complete_epoch; ++index) {
     ends[index - 1].clear_batch_counts();
+    ends[index - 1].clear_continued_terms();
   }
 }
 

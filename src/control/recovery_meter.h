@@ -24,18 +24,22 @@ class RecoveryMeter {
     last_node_ = node;
   }
 
-  // These require that a report was recorded.
   Duration get_median_delay() const {
-    return arrival_delays_[arrival_delays_.size() / 2];
+    return arrival_delays_.empty()
+               ? 0
+               : arrival_delays_[arrival_delays_.size() / 2];
   }
   std::string describe_reports() const {
+    if (local_durations_.empty()) return "new_term_count=0";
     std::vector<Duration> sorted = local_durations_;
     std::ranges::sort(sorted);
     const std::size_t middle = sorted.size() / 2;
     return fmt::format(
-        "median_report_ms={} median_local_ms={} last_node={} last_local_ms={}",
-        get_median_delay() / kMillisecond, sorted[middle] / kMillisecond,
-        last_node_, local_durations_.back() / kMillisecond);
+        "new_term_count={} median_report_ms={} median_local_ms={} last_node={} "
+        "last_local_ms={}",
+        sorted.size(), get_median_delay() / kMillisecond,
+        sorted[middle] / kMillisecond, last_node_,
+        local_durations_.back() / kMillisecond);
   }
 
  private:

@@ -40,6 +40,11 @@ class RevisionSwitcher {
     return has_failed_ || driver_.get_commit_time() >= get_next_switch_time();
   }
 
+  // Whether no switch lies ahead, or is being chosen.
+  bool is_idle() const {
+    return step_ == Step::kIdle && get_next_switch_time() == kMaxTime;
+  }
+
  private:
   // Each but the first is a round of directives to all participants.
   enum class Step {

@@ -42,23 +42,45 @@ void BatchExchange::flush_batches(
     batch += outbox.anti_messages;
     append_record(batch, trailer);
     minimum_send_time_ = std::min(minimum_send_time_, send_time);
-    uncounted_batches_.push_back({wave_, send_time, 1});
+    uncounted_batches_.push_back({wave_, send_time, outbox.worker, 1});
+    outbox.has_sent_batch = true;
     send(outbox.worker, batch);
     clear_buffer(outbox.transmissions);
     clear_buffer(outbox.anti_messages);
   }
 }
 
-BatchContents BatchExchange::decode_batch(std::string_view batch) {
+BatchContents BatchExchange::decode_batch(WorkerIndex sender,
+                                          std::string_view batch) {
   const BatchTrailer trailer = remove_trailer<BatchTrailer>(batch).value();
   TWINWARP_CHECK(trailer.anti_message_bytes <= batch.size());
   const std::size_t transmission_bytes =
       batch.size() - trailer.anti_message_bytes;
   TWINWARP_CHECK(transmission_bytes % sizeof(Transmission) == 0 &&
                  trailer.anti_message_bytes % sizeof(AntiMessage) == 0);
-  uncounted_batches_.push_back({trailer.wave, trailer.minimum_send_time, -1});
+  uncounted_batches_.push_back(
+      {trailer.wave, trailer.minimum_send_time, sender, -1});
   return {batch.substr(0, transmission_bytes),
           batch.substr(transmission_bytes)};
+}
+
+bool BatchExchange::forget_workers(WorkerPredicate is_forgotten) {
+  bool has_receiver = false;
+  for (Outbox& outbox : outboxes_) {
+    if (!is_forgotten(outbox.worker)) continue;
+    const std::size_t size =
+        outbox.transmissions.size() + outbox.anti_messages.size();
+    unsent_bytes_ -= size;
+    has_receiver |= size > 0 || outbox.has_sent_batch;
+    outbox = {outbox.worker};
+  }
+  std::erase_if(uncounted_batches_, [&](const UncountedBatch& batch) {
+    return is_forgotten(batch.peer);
+  });
+  for (auto& [peer, balance] : peer_balances_) {
+    if (is_forgotten(peer)) balance_ -= std::exchange(balance, 0);
+  }
+  return has_receiver;
 }
 
 GvtReport BatchExchange::report_gvt(std::uint64_t wave, Time pending_time,
@@ -67,6 +89,7 @@ GvtReport BatchExchange::report_gvt(std::uint64_t wave, Time pending_time,
   std::erase_if(uncounted_batches_, [&](const UncountedBatch& batch) {
     if (batch.wave >= wave_ || batch.minimum_send_time >= limit) return false;
     balance_ += batch.balance;
+    peer_balances_[batch.peer] += batch.balance;
     return true;
   });
   wave_ = wave;

@@ -10,6 +10,7 @@
 
 #include "absl/container/flat_hash_map.h"
 #include "absl/functional/function_ref.h"
+#include "base/check.h"
 #include "base/record_codec.h"
 #include "kernel/gvt.h"
 #include "kernel/time_warp_engine.h"
@@ -51,7 +52,16 @@ class BatchExchange {
       absl::FunctionRef<void(WorkerIndex, std::string_view)> send);
 
   // Counts `batch` as received.
-  BatchContents decode_batch(std::string_view batch);
+  BatchContents decode_batch(WorkerIndex sender, std::string_view batch);
+
+  // Discards the unsent messages for these workers, and the counts of all
+  // batches to and from them. Returns false if there was no message for any.
+  bool forget_workers(WorkerPredicate is_forgotten);
+  // The next report is for the wave after `wave`.
+  void skip_waves(std::uint64_t wave) {
+    TWINWARP_CHECK(wave >= wave_);
+    wave_ = wave;
+  }
 
   // `pending_time` is the time of the earliest local unprocessed event.
   GvtReport report_gvt(std::uint64_t wave, Time pending_time, Time limit);
@@ -71,10 +81,12 @@ class BatchExchange {
     std::string transmissions;
     std::string anti_messages;
     Time minimum_send_time = kMaxTime;
+    bool has_sent_batch = false;
   };
   struct UncountedBatch {
     std::uint64_t wave = 0;
     Time minimum_send_time = 0;
+    WorkerIndex peer = 0;
     // 1 if it was sent, and -1 if it was received.
     int balance = 0;
   };
@@ -107,6 +119,8 @@ class BatchExchange {
   Time minimum_send_time_ = kMaxTime;
   // Batches sent minus batches received, except for uncounted_batches_.
   std::int64_t balance_ = 0;
+  // The same for each peer.
+  absl::flat_hash_map<WorkerIndex, std::int64_t> peer_balances_;
   std::vector<UncountedBatch> uncounted_batches_;
 };
 

@@ -201,18 +201,24 @@ void TimeWarpEngine::add_reading(const Reading& reading) {
       reading, engine.model_.get_reading_receiver(reading.sensor)));
 }
 
-void TimeWarpEngine::receive_batch(WorkerIndex /*sender*/,
-                                   std::string_view batch) {
+void TimeWarpEngine::receive_batch(WorkerIndex sender, std::string_view batch) {
   Implementation& engine = *implementation_;
-  const BatchContents contents = engine.exchange_.decode_batch(batch);
+  const BatchContents contents = engine.exchange_.decode_batch(sender, batch);
+  const std::uint64_t serial_offset =
+      engine.serial_offsets_.try_emplace(sender, engine.next_serial_offset_)
+          .first->second;
   BatchContents::visit_messages<Transmission>(
-      contents.transmissions, [&](const Transmission& transmission) {
+      contents.transmissions, [&](Transmission transmission) {
         TWINWARP_CHECK(transmission.send_time > engine.committed_time_);
+        transmission.serial += serial_offset;
+        engine.highest_received_serial_ =
+            std::max(engine.highest_received_serial_, transmission.serial);
         engine.receive_transmission(transmission);
       });
   // Queuing executes nothing, so the anti-messages still take effect first.
   BatchContents::visit_messages<AntiMessage>(
-      contents.anti_messages, [&](const AntiMessage& anti_message) {
+      contents.anti_messages, [&](AntiMessage anti_message) {
+        anti_message.serial += serial_offset;
         engine.anti_messages_.push_back(anti_message);
         const auto instant = engine.deep_instants_.find(anti_message.time);
         if (instant != engine.deep_instants_.end()) {
@@ -245,6 +251,10 @@ void TimeWarpEngine::flush_batch_views(
 GvtReport TimeWarpEngine::report_gvt(std::uint64_t wave, Time limit) {
   return implementation_->exchange_.report_gvt(
       wave, implementation_->prepare_gvt_report(), limit);
+}
+
+void TimeWarpEngine::skip_waves(std::uint64_t wave) {
+  implementation_->exchange_.skip_waves(wave);
 }
 
 Time TimeWarpEngine::report_barrier_gvt() {

@@ -17,6 +17,7 @@ namespace twinwarp {
 
 // Identifies a thread or node that runs a TimeWarpEngine. Need not be dense.
 using WorkerIndex = std::uint32_t;
+using WorkerPredicate = absl::FunctionRef<bool(WorkerIndex)>;
 
 // Receives the history that TimeWarpEngine::commit_through makes final.
 class CommitSink {
@@ -125,6 +126,18 @@ class TimeWarpEngine {
   // same on all workers and not below the previous wave's, and flush_batches
   // was called after the last receive_batch and run_events.
   GvtReport report_gvt(std::uint64_t wave, Time limit = kMaxTime);
+
+  // Makes `wave` + 1 the next wave of report_gvt. The workers may have reported
+  // different numbers of the waves through `wave`.
+  void skip_waves(std::uint64_t wave);
+
+  // The workers that match `is_restarted` have ended, and new ones continue
+  // from their snapshots at the committed time. Cancels the later events from
+  // the old workers, and sends those for their objects again. No batch of an
+  // old worker may be received afterwards.
+  // Requires: `owners` moves objects only among those workers.
+  void restart_workers(WorkerPredicate is_restarted,
+                       std::shared_ptr<const std::vector<WorkerIndex>> owners);
 
   // Replaces report_gvt if the workers exchange all flushed batches at a
   // barrier. The minimum of all workers' results is GVT once those batches have

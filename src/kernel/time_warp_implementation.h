@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <map>
 #include <memory>
+#include <span>
 #include <vector>
 
 #include "absl/container/flat_hash_map.h"
@@ -22,8 +23,9 @@
 
 namespace twinwarp {
 
-// Private to time_warp_engine.cc (the interface and forward execution) and
-// time_warp_rollback.cc (rollback, cancellation and the memory budget).
+// Private to time_warp_engine.cc (the interface and forward execution),
+// time_warp_rollback.cc (rollback, cancellation and the memory budget) and
+// time_warp_restart.cc (restarts of other workers).
 //
 // Invariant: the cause of every held output is an uncancelled event in queue_.
 // The earliest queued event therefore bounds the send times of held outputs,
@@ -94,8 +96,17 @@ class TimeWarpEngine::Implementation {
   // many were rolled back.
   bool roll_back_after(Time time, std::size_t max_object_count = SIZE_MAX);
 
+  // time_warp_restart.cc
+  // Visits each uncommitted event that is not cancelled, with its outputs.
+  void visit_uncommitted_events(
+      absl::FunctionRef<void(const Transmission&,
+                             std::span<const Transmission>)>
+          visit);
+  void cancel_inputs(WorkerPredicate is_sender);
+  void resend_outputs(WorkerPredicate is_receiver);
+
   const Model& model_;
-  const std::shared_ptr<const std::vector<WorkerIndex>> owners_;
+  std::shared_ptr<const std::vector<WorkerIndex>> owners_;
   const TimeWarpOptions options_;
   const LocalIndexMap local_indexes_;
   const Prefetcher prefetcher_;
@@ -115,6 +126,12 @@ class TimeWarpEngine::Implementation {
   // Includes the uncommitted readings.
   std::uint64_t reading_digest_;
   std::uint64_t next_serial_ = 0;
+  // Added to the serials from each worker. A restarted one counts from 0 again,
+  // while events with its predecessor's serials are still queued here.
+  absl::flat_hash_map<WorkerIndex, std::uint64_t> serial_offsets_;
+  // For the workers that have no entry yet.
+  std::uint64_t next_serial_offset_ = 0;
+  std::uint64_t highest_received_serial_ = 0;
   // Of the last external events, whose states have yet to be prefetched.
   std::array<std::uint32_t, 8> recent_receivers_{};
   TimeWarpStatistics statistics_;

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <iterator>
 #include <tuple>
 #include <utility>
 
@@ -158,6 +159,7 @@ std::vector<pb::Member> Membership::finish_health_check(
   }
   check_start_time_.reset();
   checked_nodes_.clear();
+  awaited_primaries_.clear();
   TWINWARP_CHECK(own_epochs_.empty() || *own_epochs_.rbegin() < epoch);
   own_epochs_.insert(epoch);
 
@@ -171,6 +173,7 @@ std::vector<pb::Member> Membership::finish_health_check(
     }
     pb::Member& member = members.emplace_back(node.member);
     member.set_state(state);
+    member.clear_continued_term();
     member.set_is_silent(silent.contains(index));
     // An epoch shortly before the end saves one at the end.
     member.set_is_demoted(now - node.demotion_time < kDemotionDuration * 5 / 6);
@@ -246,10 +249,28 @@ void Membership::relieve_node(NodeIndex node) {
                format_duration(relief.duration));
 }
 
+void Membership::set_awaited_primaries(std::vector<NodeIndex> nodes,
+                                       Duration duration) {
+  awaited_primaries_ = std::move(nodes);
+  for (const NodeIndex index : awaited_primaries_)
+    detector_.suspect_node(index, duration);
+}
+
+std::set<NodeIndex> Membership::list_reported_suspects() const {
+  std::set<NodeIndex> suspects;
+  for (const auto& [index, node] : nodes_)
+    suspects.insert(node.report.suspects().begin(),
+                    node.report.suspects().end());
+  return suspects;
+}
+
 bool Membership::has_suspects(const pb::Configuration& current) const {
   const std::set<NodeIndex> suspects = detector_.list_suspects();
-  const std::set<NodeIndex> silent =
+  std::set<NodeIndex> silent =
       detector_.list_silent_nodes(context_.get_silence_timeout());
+  std::ranges::set_intersection(
+      detector_.list_silent_nodes(context_.get_takeover_timeout()),
+      awaited_primaries_, std::inserter(silent, silent.end()));
   // No recovery can end while a log lacks its quorum.
   if (std::ranges::any_of(
           suspects,

@@ -27,6 +27,9 @@ class Membership {
   void start_health_check(const pb::Configuration& activated);
   // Only the coordinator calls these two. The first is cheap.
   void probe_suspects() { detector_.probe_suspects(); }
+  // The sorted `nodes` have left a directive unanswered for `duration`. The
+  // takeover timeout applies to them.
+  void set_awaited_primaries(std::vector<NodeIndex> nodes, Duration duration);
   // Also probes the nodes that may join. `is_blocked`: no epoch can start
   // without more nodes.
   void send_probes(bool is_blocked);
@@ -56,6 +59,8 @@ class Membership {
     lost_nodes_ = std::move(nodes);
   }
 
+  // The nodes to or from which a member may have lost a message.
+  std::set<NodeIndex> list_reported_suspects() const;
   // Whether a failure must end the epoch `current` at once.
   bool has_suspects(const pb::Configuration& current) const;
   // Whether more peers than may be faulty have recently found this node silent.
@@ -134,6 +139,7 @@ class Membership {
   std::optional<Time> check_start_time_;
   // The health check waits until these have answered or failed.
   std::set<NodeIndex> checked_nodes_;
+  std::vector<NodeIndex> awaited_primaries_;
   FailureDetector detector_{context_};
   // By peer: when it last reported this node silent.
   std::map<NodeIndex, Time> accusation_times_;

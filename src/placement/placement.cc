@@ -225,12 +225,18 @@ std::vector<LpIndex> list_primary_lps(const pb::Configuration& configuration,
   return lps;
 }
 
-std::set<NodeIndex> list_primaries(const pb::Configuration& configuration) {
-  std::set<NodeIndex> primaries;
-  for (const pb::LpPlacement& placement : configuration.lps()) {
-    primaries.insert(placement.replicas(0));
-  }
+std::vector<NodeIndex> list_lp_primaries(
+    const pb::Configuration& configuration) {
+  std::vector<NodeIndex> primaries;
+  primaries.reserve(configuration.lps_size());
+  for (const pb::LpPlacement& placement : configuration.lps())
+    primaries.push_back(placement.replicas(0));
   return primaries;
+}
+
+std::set<NodeIndex> list_primaries(const pb::Configuration& configuration) {
+  const std::vector<NodeIndex> primaries = list_lp_primaries(configuration);
+  return {primaries.begin(), primaries.end()};
 }
 
 std::vector<LpIndex> list_replica_lps(const pb::Configuration& configuration,

@@ -41,6 +41,9 @@ bool is_replica(const pb::Configuration& configuration, LpIndex lp,
                 NodeIndex node);
 std::vector<LpIndex> list_primary_lps(const pb::Configuration& configuration,
                                       NodeIndex node);
+// Indexed by LP.
+std::vector<NodeIndex> list_lp_primaries(
+    const pb::Configuration& configuration);
 std::set<NodeIndex> list_primaries(const pb::Configuration& configuration);
 std::vector<LpIndex> list_replica_lps(const pb::Configuration& configuration,
                                       NodeIndex node);

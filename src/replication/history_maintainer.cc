@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "placement/placement.h"
+#include "placement/terms.h"
 #include "storage/storage_key.h"
 
 namespace twinwarp {
@@ -148,7 +149,7 @@ void HistoryMaintainer::count_missing() {
   for (const LpIndex lp : member_lps_) {
     const Replica* replica = replicas_.find_replica(lp);
     if (replica == nullptr ||
-        !replica->has_records(view_.configuration.epoch(), 0))
+        !replica->has_records(get_lp_term(view_.configuration, lp), 0))
       ++missing_count_;
   }
   for (const LpIndex lp : lps_) {

@@ -8,6 +8,7 @@
 
 #include "history/codec.h"
 #include "placement/placement.h"
+#include "placement/terms.h"
 
 namespace twinwarp {
 namespace {
@@ -16,9 +17,9 @@ pb::RecoveryTarget create_target(const pb::Directive& directive) {
   const pb::Directive::Recover& plan = directive.recover();
   pb::RecoveryTarget target;
   target.set_epoch(directive.epoch());
-  target.mutable_previous()->set_epoch(plan.previous().epoch());
-  target.mutable_previous()->set_time(directive.commit_time());
-  *target.mutable_previous()->mutable_batch_counts() = plan.batch_counts();
+  target.set_oldest_term(get_oldest_term(plan.next()));
+  *target.mutable_previous() = create_epoch_end(
+      plan.previous(), directive.commit_time(), plan.batch_counts());
   *target.mutable_switches() = plan.switches();
   return target;
 }
@@ -162,7 +163,7 @@ std::optional<NodeIndex> LogRecovery::find_highest_tail(LpIndex lp) const {
   for (const auto& [node, fence] : fences_) {
     const pb::TailSummary* tail = find_tail(node, lp);
     if (tail != nullptr && tail->has_history() &&
-        tail->epoch() >= plan_.previous().epoch()) {
+        tail->epoch() >= get_lp_term(plan_.previous(), lp)) {
       candidates.push_back(node);
     }
   }
@@ -215,7 +216,7 @@ absl::Status LogRecovery::check_untrusted_tails(LpIndex lp) {
       if (std::ranges::count(plan_.lost_nodes(), node) == 0)
         awaited_nodes.push_back(node);
     } else if (tail->has_history() &&
-               tail->epoch() >= plan_.previous().epoch()) {
+               tail->epoch() >= get_lp_term(plan_.previous(), lp)) {
       if (tail->has_log_gap()) damaged_nodes.push_back(node);
       has_complete_tail |= !tail->has_log_gap();
     }
@@ -290,7 +291,8 @@ void LogRecovery::start_next_log(std::size_t index) {
     if (is_new) return post_step([=, this] { start_next_log(index + 1); });
   }
   pending_count_ = lps_.size() + 1;
-  writer_.emplace(node_, plan_.next(), target_, context_.replicas);
+  writer_ = std::make_unique<LogWriter>(node_, plan_.next(), target_,
+                                        context_.replicas);
   for (const LpIndex lp : lps_) {
     post_step([this, lp] {
       on_adopted_(lp);

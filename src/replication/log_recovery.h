@@ -3,9 +3,11 @@
 #include <cstddef>
 #include <functional>
 #include <map>
+#include <memory>
 #include <optional>
 #include <set>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "cluster/control.pb.h"
@@ -44,8 +46,8 @@ class LogRecovery {
   // Without LPs, `done` runs within this call.
   void start_recovery();
   bool has_lps() const { return !lps_.empty(); }
-  // Requires: `on_adopted` has run, or `done` without a problem.
-  LogWriter& get_writer() { return *writer_; }
+  // Requires: `done` has run without a problem.
+  std::unique_ptr<LogWriter> take_writer() { return std::move(writer_); }
 
  private:
   struct Fence {
@@ -91,7 +93,7 @@ class LogRecovery {
   // The adoptions, and later the steps that precede `done`.
   std::size_t pending_count_ = 0;
   RecoveryOutcome outcome_;
-  std::optional<LogWriter> writer_;
+  std::unique_ptr<LogWriter> writer_;
   Lifetime lifetime_;
 };
 

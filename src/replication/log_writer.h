@@ -13,7 +13,7 @@
 namespace twinwarp {
 
 // Writes the readings and the history of a primary's LPs to their logs, for one
-// epoch. A write is durable on any three members. Writes complete in order.
+// term. A write is durable on any three members. Writes complete in order.
 class LogWriter : public TentativeSink {
  public:
   // The first write is the start record, which this node's replicas must have.
@@ -22,7 +22,7 @@ class LogWriter : public TentativeSink {
 
   void tick();
 
-  // An error once a member is known to be in a later epoch. No write completes
+  // An error once a member is known to be in a later term. No write completes
   // from then on.
   const absl::Status& get_status() const { return status_; }
 

@@ -8,7 +8,7 @@
 namespace twinwarp {
 
 // Serves the SyncRequests of one log on a member other than its primary. It
-// must be destroyed when its epoch ends on this node.
+// must be destroyed when its log ends on this node.
 class MemberSync {
  public:
   MemberSync(const ReplicaContext& context, pb::SyncRequest request);
@@ -16,6 +16,8 @@ class MemberSync {
   // A request that arrives during another one shares its result.
   void sync_replicas(std::uint64_t released_index,
                      Callback<pb::SyncReply> reply);
+
+  const pb::SyncRequest& get_request() const { return request_; }
 
  private:
   void post_step(WorkClass work_class);

@@ -11,6 +11,7 @@
 #include "cluster/voter_set.h"
 #include "consensus/voter_record.h"
 #include "history/segment_codec.h"
+#include "placement/terms.h"
 #include "storage/storage_key.h"
 
 namespace twinwarp {
@@ -85,10 +86,9 @@ CommitEvidence OfflineHistory::read_registers() {
     pb::ControlState state;
     if (!read_voter_record(*disk, voter, state)) continue;
     const pb::RegisterValue& value = voter.value();
-    pb::CommitPoint& point = evidence.proposed_points.emplace_back();
-    point.set_epoch(state.configuration().epoch());
-    point.set_time(value.commit_time());
-    *point.mutable_batch_counts() = value.batch_counts();
+    const pb::CommitPoint& point =
+        evidence.proposed_points.emplace_back(create_epoch_end(
+            state.configuration(), value.commit_time(), value.batch_counts()));
     accepted[value.version().ballot()][read_node_index(*disk).value()] = point;
     std::ranges::copy(state.configuration().epoch_ends(),
                       std::back_inserter(evidence.chosen_points));

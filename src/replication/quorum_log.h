@@ -12,7 +12,7 @@
 
 namespace twinwarp {
 
-// The primary's end of the log of some LPs, for one epoch. It sends each record
+// The primary's end of the log of some LPs, for one term. It sends each record
 // to all members, and retransmits. A member that falls behind the retained
 // records copies the tails instead. See journal/quorum-log.md.
 class QuorumLog {
@@ -30,7 +30,7 @@ class QuorumLog {
     std::size_t quorum_size = 0;
     // For the durable records that a member still lacks.
     std::size_t max_retained_bytes = 0;
-    // Gets OK when more is durable, or an error when a later epoch has begun.
+    // Gets OK when more is durable, or an error when a later term has begun.
     // Never runs within a call of this class.
     StatusCallback on_progress;
   };

@@ -59,7 +59,7 @@ struct ReplicaNode : Clock, Network {
   std::size_t get_queued_bytes(NodeIndex, Lane) const override { return 0; }
 
   void install_empty_replica(LpIndex lp) {
-    replicas->record_epoch(1);
+    replicas->record_epoch(1, /*oldest_term=*/1);
     replicas->start_log(
         lp, 0, encode_segment({.checkpoint = {{.objects = {{lp, ""}}}}}, 0));
   }
@@ -250,7 +250,7 @@ TEST_F(ReplicaDurabilityTest, ALogGapIsRememberedUntilTheNextEpoch) {
   damaged.sync_log();
   EXPECT_TRUE(has_log_gap(damaged));
 
-  damaged.replicas->record_epoch(2);
+  damaged.replicas->record_epoch(2, /*oldest_term=*/2);
   damaged.replicas->start_log(0, 0);
   damaged.sync_log();
 

@@ -28,7 +28,8 @@ void ReplicaStore::free_in_steps(std::vector<ReadingChunk> chunks) {
 
 bool ReplicaStore::has_span_through(Time time) const {
   return std::ranges::any_of(replicas_, [this, time](const auto& replica) {
-    return replica && replica->has_records(get_epoch(), 0) &&
+    return replica && replica->has_id &&
+           replica->has_records(get_lp_term(replica->id.lp), 0) &&
            !replica->spans.empty() &&
            replica->spans.front().end_time() <=
                (replica->role == LogRole::kPrimary ? time
@@ -80,8 +81,9 @@ bool ReplicaStore::is_first_segment_replicated(const Replica& replica) const {
 // the sealing of a span.
 bool ReplicaStore::awaits_replication(const Replica& replica) const {
   return replica.role == LogRole::kWitness &&
-         replica.synced_epoch == get_epoch() && replica.spans.empty() &&
-         !replica.sealer && !is_first_segment_replicated(replica) &&
+         replica.synced_epoch == get_lp_term(replica.id.lp) &&
+         replica.spans.empty() && !replica.sealer &&
+         !is_first_segment_replicated(replica) &&
          replica.final_time <
              get_sealing_time(replica) +
                  context_.get_settings().segment_duration() / 8;

@@ -2,13 +2,20 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+#include <array>
 #include <utility>
+
+#include "placement/terms.h"
 
 namespace twinwarp {
 
 ReplicaServer::ReplicaServer(const ReplicaContext& context,
+                             std::function<void()> on_epoch_ended,
                              std::function<void()> on_fenced)
-    : context_(context), on_fenced_(std::move(on_fenced)) {
+    : context_(context),
+      on_epoch_ended_(std::move(on_epoch_ended)),
+      on_fenced_(std::move(on_fenced)) {
   Messenger& messenger = context.node.messenger;
   messenger.register_body_service<pb::Append, pb::AppendReply>(
       [this](Peer, std::string_view body, Callback<pb::AppendReply> reply) {
@@ -33,24 +40,54 @@ ReplicaServer::ReplicaServer(const ReplicaContext& context,
       });
 }
 
-bool ReplicaServer::begin_epoch(std::uint64_t epoch) {
-  if (epoch > replicas_.get_epoch()) {
-    on_fenced_();
-    replicas_.record_epoch(epoch);
-    syncs_.clear();
-    served_tails_.clear();
-  }
-  return epoch == replicas_.get_epoch();
+bool ReplicaServer::begin_epoch(const pb::Configuration& next) {
+  if (next.epoch() < replicas_.get_epoch()) return false;
+  raise_epoch(next.epoch(), get_oldest_term(next));
+  for (LpIndex lp = 0; std::cmp_less(lp, next.lps_size()); ++lp)
+    replicas_.record_lp_term(lp, get_lp_term(next, lp));
+  end_fenced_logs();
+  return true;
 }
 
-absl::Status ReplicaServer::adopt_target(const pb::RecoveryTarget& target) {
+bool ReplicaServer::is_fenced(absl::Span<const LpIndex> lps,
+                              std::uint64_t term) const {
+  return std::ranges::any_of(
+      lps, [&](LpIndex lp) { return replicas_.get_lp_term(lp) > term; });
+}
+
+void ReplicaServer::raise_epoch(std::uint64_t epoch,
+                                std::uint64_t oldest_term) {
+  if (epoch <= replicas_.get_epoch()) return;
+  on_epoch_ended_();
+  replicas_.record_epoch(epoch, oldest_term);
+}
+
+void ReplicaServer::end_fenced_logs() {
+  on_fenced_();
+  std::erase_if(syncs_, [this](const auto& entry) {
+    const pb::SyncRequest& request = entry.second.get_request();
+    return is_fenced(request.lps(), request.target().epoch());
+  });
+  std::erase_if(served_tails_, [this](const auto& entry) {
+    return replicas_.get_lp_term(entry.second.lp) > entry.second.term;
+  });
+}
+
+absl::Status ReplicaServer::adopt_target(const pb::RecoveryTarget& target,
+                                         absl::Span<const LpIndex> lps) {
   if (target.incarnation() != context_.node.self.incarnation()) {
     return absl::AbortedError(
         fmt::format("node {} has restarted", context_.node.get_index()));
   }
-  if (!begin_epoch(target.epoch())) return get_epoch_error(target.epoch());
-  // An active epoch may have added a switch to those with which it started.
-  if (target.epoch() != active_epoch_) {
+  if (is_fenced(lps, target.epoch())) return get_epoch_error(target.epoch());
+  raise_epoch(target.epoch(),
+              target.has_oldest_term() ? target.oldest_term() : target.epoch());
+  for (const LpIndex lp : lps) replicas_.record_lp_term(lp, target.epoch());
+  end_fenced_logs();
+  // An active epoch may have added a switch to those with which it started. A
+  // term that continues in a later epoch has the switches of that one.
+  if (target.epoch() == replicas_.get_epoch() &&
+      target.epoch() != active_epoch_) {
     TWINWARP_RETURN_IF_ERROR(
         context_.node.versions.record_switches(target.switches()));
   }
@@ -66,7 +103,7 @@ void ReplicaServer::serve_append(std::string_view body,
   pb::Append& append = body.size() > kMaxReusedBytes ? large_append : append_;
   TWINWARP_CHECK(
       append.ParseFromArray(body.data(), static_cast<int>(body.size())));
-  if (append.epoch() < replicas_.get_epoch())
+  if (is_fenced(append.lps(), append.epoch()))
     return reply(get_epoch_error(append.epoch()));
   for (const LpIndex lp : append.lps()) {
     const Replica* replica = replicas_.find_replica(lp);
@@ -85,7 +122,8 @@ void ReplicaServer::serve_append(std::string_view body,
 
 void ReplicaServer::serve_sync(pb::SyncRequest& request,
                                Callback<pb::SyncReply> reply) {
-  if (absl::Status status = adopt_target(request.target()); !status.ok())
+  if (absl::Status status = adopt_target(request.target(), request.lps());
+      !status.ok())
     return reply(std::move(status));
   syncs_.try_emplace(request.lps(0), context_, request)
       .first->second.sync_replicas(request.released_index(), std::move(reply));
@@ -96,7 +134,8 @@ void ReplicaServer::post_fence(pb::FenceRequest request,
   context_.node.tasks.post_task(
       WorkClass::kRecovery,
       [this, request = std::move(request), reply = std::move(reply)]() mutable {
-        if (absl::Status status = adopt_target(request.target()); !status.ok())
+        if (absl::Status status = adopt_target(request.target(), request.lps());
+            !status.ok())
           return reply(std::move(status));
         int step_count = 0;
         for (const LpIndex lp : request.lps()) {
@@ -124,7 +163,8 @@ pb::FenceReply ReplicaServer::describe_replicas(
 
 absl::StatusOr<pb::TailReply> ReplicaServer::read_page(
     const pb::TailRequest& request) {
-  TWINWARP_RETURN_IF_ERROR(adopt_target(request.target()));
+  const std::array lps = {request.lp()};
+  TWINWARP_RETURN_IF_ERROR(adopt_target(request.target(), lps));
   auto served = served_tails_.find(request.copy_id());
   if (served == served_tails_.end()) {
     if (request.has_cursor())
@@ -134,7 +174,9 @@ absl::StatusOr<pb::TailReply> ReplicaServer::read_page(
     TailSnapshot snapshot(replica->tail, replica->spans,
                           replica->describe_state(request.lp()), request);
     served = served_tails_
-                 .emplace(request.copy_id(), ServedTail{std::move(snapshot)})
+                 .emplace(request.copy_id(),
+                          ServedTail{std::move(snapshot), request.lp(),
+                                     request.target().epoch()})
                  .first;
     schedule_expiry(request.copy_id());
   }

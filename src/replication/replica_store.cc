@@ -53,6 +53,7 @@ ReplicaStore::ReplicaStore(const NodeContext& context, SegmentStore& segments)
       replicas_(context.model.lp_count) {
   record_.set_commit_time(context.genesis.start_time());
   replay_log();
+  oldest_term_ = get_epoch();
   context.storage.add_damage_listener([this] {
     log_all_tails();
     flush_log();
@@ -161,7 +162,7 @@ void ReplicaStore::start_log(LpIndex lp, Time commit_time, std::string tail) {
   TWINWARP_CHECK(!copies_.contains(lp));
   pb::Reset& reset = *record_.add_entries()->mutable_reset();
   reset.set_lp(lp);
-  reset.set_epoch(get_epoch());
+  reset.set_epoch(get_lp_term(lp));
   reset.set_covered_time(commit_time);
   reset.set_final_time(commit_time);
   reset.set_tail(std::move(tail));
@@ -194,7 +195,7 @@ pb::CommitPoint ReplicaStore::find_epoch_end(LpIndex lp,
   result.set_time(kMinTime);
   if (const Replica* replica = find_replica(lp)) {
     for (const pb::CommitPoint& end : ends) {
-      if (end.epoch() <= replica->synced_epoch) result = end;
+      if (replica->is_log_current(end)) result = end;
     }
   }
   return result;
@@ -384,6 +385,7 @@ void ReplicaStore::apply_state(const pb::Reset& reset) {
       reset.has_log_gap() ||
       (replica.has_log_gap && reset.epoch() == replica.synced_epoch);
   replica.synced_epoch = reset.epoch();
+  replica.continued_epoch = 0;
   replica.record_index = reset.record_index();
   replica.covered_time = reset.covered_time();
   replica.final_time = reset.final_time();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <cstdint>
 #include <deque>
@@ -25,6 +26,8 @@ struct Replica {
   // Whether the tail holds the committed history through `time`, which is at or
   // before `commit`.
   bool has_history(const pb::CommitPoint& commit, Time time) const;
+  // Whether no later log than its own had begun when `commit` was committed.
+  bool is_log_current(const pb::CommitPoint& commit) const;
   // Whether it is a member of the log of `epoch` with the records through
   // `index`.
   bool has_records(std::uint64_t epoch, std::uint64_t index) const {
@@ -46,6 +49,8 @@ struct Replica {
   // The position of its last record in the LP's log.
   std::uint64_t synced_epoch = 0;
   std::uint64_t record_index = 0;
+  // On the primary: the last epoch in which its term has continued.
+  std::uint64_t continued_epoch = 0;
   // The end of the last history batch, which may be uncommitted.
   Time covered_time = 0;
   // Its records show that the tail is committed and complete through this time.
@@ -108,7 +113,23 @@ class ReplicaStore {
   // Gives an id to each replica whose version the genesis has gained.
   void assign_missing_ids();
 
-  void record_epoch(std::uint64_t epoch) { record_.set_epoch(epoch); }
+  // This node takes no part in an earlier log of `lp`.
+  std::uint64_t get_lp_term(LpIndex lp) const {
+    return std::max(oldest_term_, lp_terms_[lp]);
+  }
+
+  // See RecoveryTarget.oldest_term.
+  void record_epoch(std::uint64_t epoch, std::uint64_t oldest_term) {
+    record_.set_epoch(epoch);
+    oldest_term_ = std::max(oldest_term_, oldest_term);
+  }
+  void record_lp_term(LpIndex lp, std::uint64_t term) {
+    lp_terms_[lp] = std::max(lp_terms_[lp], term);
+  }
+  // The term of this node, the primary of `lp`, continues in get_epoch.
+  void continue_log(LpIndex lp) {
+    replicas_[lp]->continued_epoch = get_epoch();
+  }
   void record_commit_time(Time time);
 
   // Applies `append` to each of its LPs of which it is the next record.
@@ -120,7 +141,7 @@ class ReplicaStore {
   bool advance_preparation(LpIndex lp, const pb::CommitPoint& commit);
   pb::TailSummary summarize_tail(LpIndex lp,
                                  const pb::CommitPoint& commit) const;
-  // Logs the start record of get_epoch, which voids the history after
+  // Logs the start record of get_lp_term, which voids the history after
   // `commit_time`. Requires: a prepared replica, or else an encoded `tail`.
   void start_log(LpIndex lp, Time commit_time, std::string tail = {});
   void set_role(LpIndex lp, LogRole role) { replicas_[lp]->role = role; }
@@ -224,6 +245,9 @@ class ReplicaStore {
   std::vector<std::optional<Replica>> replicas_;
   // The results of find_append_target for the LPs of the current record.
   std::vector<Replica*> append_targets_{replicas_.size()};
+  std::vector<std::uint64_t> lp_terms_ =
+      std::vector<std::uint64_t>(replicas_.size());
+  std::uint64_t oldest_term_ = 0;
   std::map<LpIndex, TailCopy> copies_;
   // Includes those of copies_.
   std::size_t reading_count_ = 0;

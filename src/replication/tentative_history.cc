@@ -36,9 +36,17 @@ void erase_revoked(EntryLog<Entry>& entries, Time first_time,
 
 }  // namespace
 
+bool Replica::is_log_current(const pb::CommitPoint& commit) const {
+  const auto primary = static_cast<int>(position.primary());
+  return std::max(synced_epoch, continued_epoch) >= commit.epoch() ||
+         (position.batch_count() > 0 &&
+          primary < commit.continued_terms_size() &&
+          commit.continued_terms(primary) == synced_epoch);
+}
+
 bool Replica::has_history(const pb::CommitPoint& commit, Time time) const {
   if (time <= final_time) return true;
-  if (synced_epoch < commit.epoch() || covered_time < time) return false;
+  if (!is_log_current(commit) || covered_time < time) return false;
   if (role == LogRole::kPrimary || position.batch_count() == 0 ||
       time <= position.commit_time()) {
     return true;

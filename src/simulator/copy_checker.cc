@@ -3,8 +3,10 @@
 #include <algorithm>
 #include <array>
 #include <optional>
+#include <utility>
 
 #include "history/segment_codec.h"
+#include "placement/terms.h"
 #include "replication/replication.pb.h"
 #include "rpc/message_codec.h"
 #include "storage/storage_key.h"
@@ -302,9 +304,15 @@ void CopyChecker::observe_cluster() {
       genesis_ = service->get_genesis();
     }
     const pb::Configuration& configuration = service->get_configuration();
-    if (!configuration.epoch_ends().empty()) {
-      activation_times_[configuration.epoch()] =
-          configuration.epoch_ends().rbegin()->time();
+    if (configuration.epoch_ends().empty()) continue;
+    // The first epoch of a term may not have been observed.
+    const Time time = configuration.epoch_ends().rbegin()->time();
+    for (LpIndex lp = 0; std::cmp_less(lp, configuration.lps_size()); ++lp) {
+      Time& earliest =
+          activation_times_
+              .try_emplace({lp, get_lp_term(configuration, lp)}, time)
+              .first->second;
+      earliest = std::min(earliest, time);
     }
   }
 }
@@ -360,9 +368,9 @@ CopyChecker::InstantSet CopyChecker::find_tail_instants(const Disk& disk,
       state.position().batch_count() < last->second) {
     end_time = std::min(end_time, state.final_time());
   }
-  // What follows the activation of a later epoch was not committed.
-  if (const auto next = activation_times_.upper_bound(state.epoch());
-      next != activation_times_.end()) {
+  // What follows the activation of a later term was not committed.
+  if (const auto next = activation_times_.upper_bound({lp, state.epoch()});
+      next != activation_times_.end() && next->first.first == lp) {
     end_time = std::min(end_time, next->second);
   }
   return InstantSet(create_interval(*replay.checkpoint_time, end_time));

@@ -63,8 +63,8 @@ class CopyChecker {
   std::map<const Disk*, Time> fault_times_;
   // The first copy of each segment, by its key.
   DiskContents segments_;
-  // The commit time at the activation of each epoch that has been observed.
-  std::map<std::uint64_t, Time> activation_times_;
+  // The commit time at the activation of each observed term of each LP.
+  std::map<std::pair<LpIndex, std::uint64_t>, Time> activation_times_;
   // The last history batch that any disk ever had for an LP and an epoch.
   std::map<std::pair<LpIndex, std::uint64_t>, std::uint64_t> batch_counts_;
   // A cache of parsed values.

@@ -1,34 +1,37 @@
 #include "twin/epoch_session.h"
 
+#include <fmt/format.h>
+
 #include <utility>
 
 #include "commit/report_collector.h"
 #include "placement/placement.h"
+#include "placement/terms.h"
 #include "replication/disk_health.h"
 
 namespace twinwarp {
 
 EpochSession::EpochSession(const NodeContext& context, NodeState& state,
+                           std::unique_ptr<PrimaryTerm>& term,
                            pb::Directive recover,
                            const pb::Directive& compressed,
                            NodeStatistics& statistics)
     : context_(context),
       state_(state),
+      term_(term),
       recover_(std::move(recover)),
       statistics_(statistics),
       machine_(recover_.commit_time(), context.clock.get_monotonic_time()),
       monitor_(context, get_configuration()) {
   state_.tree.start_epoch(get_configuration());
-  state_.view.primaries.clear();
-  for (const pb::LpPlacement& lp : get_configuration().lps())
-    state_.view.primaries.push_back(lp.replicas(0));
+  state_.view.primaries = list_lp_primaries(get_configuration());
   watch_partners();
   state_.tree.forward_message(compressed);
   start_recovery();
 }
 
 Duration EpochSession::get_max_delay(const pb::Directive::Wave& wave) const {
-  // The first wave has waited only for the primaries.
+  // The first wave has waited only for the primaries that recover their LPs.
   if (wave.answered_number() == 0 && !(recovery_ && recovery_->has_lps()))
     return kMaxTime;
   return machine_.get_max_delay(wave, context_.clock.get_monotonic_time());
@@ -106,7 +109,12 @@ void EpochSession::watch_partners() {
   }
 }
 
+bool EpochSession::continues_term() const {
+  return is_term_continued(get_configuration(), context_.get_index());
+}
+
 void EpochSession::start_recovery() {
+  if (!continues_term()) term_.reset();
   if (const absl::Status status =
           check_commit_time(recover_.commit_time(), context_.get_index(),
                             state_.replicas.get_commit_time());
@@ -120,11 +128,24 @@ void EpochSession::start_recovery() {
   }
   state_.view.record_commit(recover_.recover().previous().epoch(),
                             recover_.commit_time());
+  if (continues_term()) return finish_recovery(continue_term());
   recovery_.emplace(ReplicaContext{context_, state_.replicas, state_.loader},
                     recover_,
                     std::bind_front(&EpochSession::restore_recovered_lp, this),
                     std::bind_front(&EpochSession::finish_recovery, this));
   recovery_->start_recovery();
+}
+
+RecoveryOutcome EpochSession::continue_term() {
+  const std::uint64_t number =
+      get_term(get_configuration(), context_.get_index());
+  if (!term_ || term_->number != number || !term_->writer->get_status().ok() ||
+      !term_->timeline.can_continue(recover_.commit_time())) {
+    return {{fmt::format("node {} cannot continue term={}",
+                         context_.get_index(), number)}};
+  }
+  for (const LpIndex lp : term_->lps) state_.replicas.continue_log(lp);
+  return {};
 }
 
 void EpochSession::restore_recovered_lp(LpIndex lp) {
@@ -142,11 +163,19 @@ void EpochSession::finish_recovery(const RecoveryOutcome& outcome) {
     if (report.problems_size() < kMaxProblemCount) report.add_problems(problem);
   }
   machine_.finish_recovery_step(outcome.problems.empty());
-  if (machine_.get_phase() == ParticipantMachine::Phase::kRecovered) {
+  if (!outcome.problems.empty()) {
+    term_.reset();
+  } else if (!continues_term()) {
     Snapshot snapshot = merge_snapshots(std::move(snapshots_));
     snapshot.time = recover_.commit_time();
-    runtime_.emplace(context_, state_, get_configuration(), monitor_,
-                     recovery_->get_writer(), std::move(snapshot), statistics_);
+    term_ = std::make_unique<PrimaryTerm>(context_, state_, get_configuration(),
+                                          recovery_->take_writer(),
+                                          std::move(snapshot), statistics_);
+  }
+  if (term_) {
+    runtime_.emplace(context_, state_, recover_, monitor_, *term_, statistics_);
+    // The activation does not wait for this node.
+    if (continues_term()) return;
   }
   if (recovery_ && recovery_->has_lps())
     report.set_recovery_duration(context_.clock.get_monotonic_time() -

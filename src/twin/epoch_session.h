@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <optional>
 
 #include "membership/peer_monitor.h"
@@ -12,16 +13,16 @@
 
 namespace twinwarp {
 
-// This node's part in one epoch: recovers its LPs, hands them to a
-// PrimaryRuntime, relays and reports the waves, and watches its peers.
-// It must be destroyed before a later epoch changes a replica.
+// This node's part in one epoch: recovers its LPs or continues its term, hands
+// them to a PrimaryRuntime, relays and reports the waves, and watches its
+// peers. It must be destroyed before a later epoch changes a replica.
 class EpochSession {
  public:
   // Forwards `compressed`, the wire form of `recover`, and starts the recovery.
-  // `statistics` accumulates.
+  // It replaces `term` unless that continues. `statistics` accumulates.
   EpochSession(const NodeContext& context, NodeState& state,
-               pb::Directive recover, const pb::Directive& compressed,
-               NodeStatistics& statistics);
+               std::unique_ptr<PrimaryTerm>& term, pb::Directive recover,
+               const pb::Directive& compressed, NodeStatistics& statistics);
 
   std::uint64_t get_number() const { return recover_.epoch(); }
   // Of the last epoch that was activated before this one.
@@ -55,16 +56,19 @@ class EpochSession {
   bool run_slice();
 
  private:
+  bool continues_term() const;
   const pb::Configuration& get_configuration() const {
     return recover_.recover().next();
   }
   void watch_partners();
   void start_recovery();
+  RecoveryOutcome continue_term();
   void restore_recovered_lp(LpIndex lp);
   void finish_recovery(const RecoveryOutcome& outcome);
 
   const NodeContext& context_;
   NodeState& state_;
+  std::unique_ptr<PrimaryTerm>& term_;
   const pb::Directive recover_;
   NodeStatistics& statistics_;
   const Time start_time_ = context_.clock.get_monotonic_time();

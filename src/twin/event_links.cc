@@ -6,6 +6,7 @@
 #include "base/check.h"
 #include "base/compression.h"
 #include "kernel/batch_exchange.h"
+#include "placement/terms.h"
 
 namespace twinwarp {
 namespace {
@@ -15,17 +16,44 @@ constexpr std::size_t kMinCompressedBatchBytes = 4096;
 
 }  // namespace
 
+std::vector<bool> EventLinks::start_epoch(
+    const pb::Configuration& configuration, PeerMonitor& monitor) {
+  monitor_ = &monitor;
+  const std::uint64_t term = get_term(configuration, context_.get_index());
+  link_terms_.resize(std::max<std::size_t>(
+      link_terms_.size(), configuration.members().rbegin()->index() + 1));
+  std::vector<bool> is_restarted(link_terms_.size());
+  for (NodeIndex peer = 0; peer < link_terms_.size(); ++peer) {
+    const std::uint64_t link_term =
+        std::max(term, get_term(configuration, peer));
+    if (std::exchange(link_terms_[peer], link_term) == link_term) continue;
+    is_restarted[peer] = true;
+    outgoing_links_.erase(peer);
+    received_counts_.erase(peer);
+    received_times_.erase(peer);
+    failed_peers_.erase(peer);
+  }
+  for (const auto& [peer, link] : outgoing_links_) monitor.watch_link(peer);
+  for (const NodeIndex peer : failed_peers_) report_failure(peer);
+  return is_restarted;
+}
+
+void EventLinks::report_failure(NodeIndex peer) {
+  monitor_->watch_link(peer);
+  monitor_->suspect_peer(peer);
+}
+
 void EventLinks::send_batch(NodeIndex receiver, std::string messages) {
   OutgoingLink& link = outgoing_links_[receiver];
   link.unacknowledged_times.push_back(get_earliest_send_time(messages));
   pb::EventBatch batch;
-  batch.set_epoch(epoch_);
+  batch.set_link_term(get_link_term(receiver));
   batch.set_sequence(link.sent_count++);
   batch.set_is_compressed(messages.size() >= kMinCompressedBatchBytes);
   batch.set_messages(batch.is_compressed()
                          ? compress_bytes(messages, kFastCompressionLevel)
                          : std::move(messages));
-  monitor_.watch_link(receiver);
+  monitor_->watch_link(receiver);
   context_.messenger.send_message(receiver, batch);
 }
 
@@ -33,8 +61,8 @@ std::optional<std::string> EventLinks::accept_batch(
     NodeIndex sender, const pb::EventBatch& batch) {
   std::uint64_t& received_count = received_counts_[sender];
   if (batch.sequence() != received_count) {
-    monitor_.watch_link(sender);
-    monitor_.suspect_peer(sender);
+    failed_peers_.insert(sender);
+    report_failure(sender);
     return std::nullopt;
   }
   ++received_count;
@@ -53,7 +81,7 @@ void EventLinks::acknowledge_batches(GrantIssuer& grants) {
     earliest_time = std::min(earliest_time, time);
     if (time <= grants.get_granted_time()) return false;
     pb::EventAcknowledgement acknowledgement;
-    acknowledgement.set_epoch(epoch_);
+    acknowledgement.set_link_term(get_link_term(sender));
     acknowledgement.set_batch_count(received_counts_.at(sender));
     context_.messenger.send_message(sender, acknowledgement);
     return true;

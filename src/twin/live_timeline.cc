@@ -8,6 +8,7 @@
 
 #include "history/codec.h"
 #include "placement/placement.h"
+#include "placement/terms.h"
 
 namespace twinwarp {
 namespace {
@@ -72,11 +73,11 @@ class ProblemRecordingSink : public TentativeSink {
 
 std::shared_ptr<const std::vector<WorkerIndex>> list_owners(
     const PartitionedModel& model, const pb::Configuration& configuration) {
-  auto owners = std::make_shared<std::vector<WorkerIndex>>();
-  owners->reserve(model.object_lps.size());
-  for (const LpIndex lp : model.object_lps) {
-    owners->push_back(get_primary(configuration, lp));
-  }
+  const std::vector<NodeIndex> primaries = list_lp_primaries(configuration);
+  auto owners =
+      std::make_shared<std::vector<WorkerIndex>>(model.object_lps.size());
+  std::ranges::transform(model.object_lps, owners->begin(),
+                         [&](LpIndex lp) { return primaries[lp]; });
   return owners;
 }
 
@@ -109,6 +110,23 @@ LiveTimeline::LiveTimeline(const NodeContext& context,
                .records_history = true,
                .cancels_aggressively = context.has_unbounded_optimism}) {
   window.start_engine();
+}
+
+bool LiveTimeline::can_continue(Time commit_time) const {
+  return !is_bulk() && final_time_ <= commit_time &&
+         version_ == find_version(context_.genesis, commit_time + 1);
+}
+
+void LiveTimeline::start_epoch(const pb::Directive& recover,
+                               const std::vector<bool>& is_restarted) {
+  release_through(recover.commit_time());
+  closed_time_ = final_time_;
+  earlier_waves_ = recover.recover().earlier_waves();
+  engine_.skip_waves(earlier_waves_.count());
+  const pb::Configuration& next = recover.recover().next();
+  if (!is_term_continued(next, context_.get_index())) return;
+  engine_.restart_workers([&](NodeIndex node) { return is_restarted[node]; },
+                          list_owners(*model_, next));
 }
 
 void LiveTimeline::add_readings(const ReadingSet& readings) {
@@ -428,7 +446,14 @@ GvtReport LiveTimeline::report_gvt(std::uint64_t wave, Time close_time) {
   TWINWARP_CHECK(close_time <= closed_time_ &&
                  (recorder_ || covered_time_ <= horizon_));
   send_batches();
-  GvtReport report = engine_.report_gvt(wave, close_time + 1);
+  // A peer may have counted a batch under the limit of an earlier epoch.
+  const Time limit =
+      earlier_waves_.has_close_time()
+          ? std::max<Time>(close_time, earlier_waves_.close_time())
+          : close_time;
+  GvtReport report =
+      engine_.report_gvt(earlier_waves_.count() + wave, limit + 1);
+  report.merge({.minimum_time = close_time + 1});
   report.merge({.minimum_time = get_unbatched_time()});
   if (recorder_) report.merge({.minimum_time = horizon_ + 1});
   report.merge({.minimum_time = get_postponed_time()});

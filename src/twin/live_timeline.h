@@ -19,7 +19,7 @@
 
 namespace twinwarp {
 
-// Simulates the LPs of which this node is the primary, for one epoch, a little
+// Simulates the LPs of which this node is the primary, for one term, a little
 // ahead of wall-clock. The readings stay in the replicas' tails, and enter the
 // engine, oldest first, only when the horizon reaches them and it has room.
 class LiveTimeline {
@@ -29,6 +29,13 @@ class LiveTimeline {
                const pb::Configuration& configuration,
                const ReplicaStore& replicas, const ClusterClock& clock,
                EventLinks& links, CatchUpWindow& window, Snapshot snapshot);
+
+  // Whether the term can continue in an epoch that starts at `commit_time`.
+  bool can_continue(Time commit_time) const;
+  // Call for each epoch of the term, also the first. Reopens the time after its
+  // commit time. `is_restarted` is from EventLinks::start_epoch.
+  void start_epoch(const pb::Directive& recover,
+                   const std::vector<bool>& is_restarted);
 
   // Call with the readings that were added to the tails since the last call.
   void add_readings(const ReadingSet& readings);
@@ -149,6 +156,7 @@ class LiveTimeline {
   // The engine has freed its history through this time.
   Time final_time_;
   Time closed_time_;
+  pb::EarlierWaves earlier_waves_;
   // The end of the last history batch, or of the bulk step being recorded.
   Time covered_time_;
   // The earliest reading since the last history batch.

@@ -27,8 +27,9 @@ Participant::Participant(const NodeContext& context, NodeState& state,
       state_(state),
       on_begun_(std::move(on_begun)),
       on_activated_(std::move(on_activated)),
-      replica_server_({context, state.replicas, state.loader},
-                      [this] { end_epoch(); }) {
+      replica_server_(
+          {context, state.replicas, state.loader}, [this] { end_epoch(); },
+          [this] { end_fenced_term(); }) {
   register_handlers();
 }
 
@@ -122,12 +123,14 @@ void Participant::register_handlers() {
       });
   messenger.register_receiver<pb::EventAcknowledgement>(
       [this](Peer peer, pb::EventAcknowledgement& acknowledgement) {
-        if (EpochSession* epoch = find_epoch(acknowledgement.epoch())) {
-          epoch->get_runtime().handle_acknowledgement(
-              peer.index, acknowledgement.batch_count());
+        if (term_ && term_->links.get_link_term(peer.index) ==
+                         acknowledgement.link_term()) {
+          term_->links.record_acknowledgement(peer.index,
+                                              acknowledgement.batch_count());
         }
       });
   messenger.add_failure_listener([this](NodeIndex peer) {
+    if (term_) term_->links.record_failure(peer);
     if (epoch_) epoch_->handle_link_failure(peer);
   });
   messenger.register_service<pb::AdmitRequest, pb::AdmitReply>(
@@ -248,7 +251,7 @@ bool Participant::start_epoch(const pb::Directive& compressed) {
   const pb::Configuration& next = directive.recover().next();
   const pb::Member* self = find_member(next, context_.get_index());
   if (self == nullptr || self->incarnation() != context_.self.incarnation() ||
-      !replica_server_.begin_epoch(directive.epoch())) {
+      !replica_server_.begin_epoch(next)) {
     return false;
   }
   context_.network.get_disk_owners().adopt_table(
@@ -266,7 +269,7 @@ bool Participant::start_epoch(const pb::Directive& compressed) {
       directive.commit_time(),
       directive.now() - directive.commit_time() - next.settings().lateness());
   epoch_ = std::make_unique<EpochSession>(
-      context_, state_, std::move(directive), compressed, statistics_);
+      context_, state_, term_, std::move(directive), compressed, statistics_);
   on_begun_();
   return true;
 }
@@ -283,10 +286,11 @@ void Participant::start_runtime() {
 void Participant::deliver_batches() {
   std::erase_if(undelivered_batches_, [this](const auto& entry) {
     const auto& [sender, batch] = entry;
-    EpochSession* const epoch = find_epoch(batch.epoch());
-    if (epoch == nullptr || !epoch->is_recovered())
-      return batch.epoch() < state_.replicas.get_epoch();
-    epoch->get_runtime().handle_batch(sender, batch);
+    if (!term_) return batch.link_term() < state_.replicas.get_epoch();
+    const std::uint64_t link_term = term_->links.get_link_term(sender);
+    if (!epoch_ || batch.link_term() != link_term)
+      return batch.link_term() < link_term;
+    term_->timeline.receive_batch(sender, batch);
     return true;
   });
 }
@@ -296,6 +300,12 @@ void Participant::end_epoch() {
   if (epoch_ && epoch_->is_recovered()) epoch_->get_runtime().end_epoch();
   epoch_.reset();
   state_.view.is_connected = false;
+}
+
+void Participant::end_fenced_term() {
+  if (!term_ || !replica_server_.is_fenced(term_->lps, term_->number)) return;
+  if (epoch_) end_epoch();
+  term_.reset();
 }
 
 std::string Participant::describe_inactivity() const {

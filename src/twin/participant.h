@@ -37,6 +37,7 @@ class Participant {
   void start_runtime();
   void deliver_batches();
   void end_epoch();
+  void end_fenced_term();
   bool is_active() const { return epoch_ && epoch_->is_active(); }
   std::string describe_inactivity() const;
   void request_join();
@@ -49,6 +50,8 @@ class Participant {
   NodeStatistics statistics_;
   AdmissionDispatcher requests_{
       absl::FailedPreconditionError(describe_inactivity())};
+  // The next epoch may continue it.
+  std::unique_ptr<PrimaryTerm> term_;
   std::unique_ptr<EpochSession> epoch_;
   // Applies once epoch_ is activated.
   pb::DiskOwnerTable next_disk_owners_;

@@ -11,31 +11,30 @@
 namespace twinwarp {
 
 PrimaryRuntime::PrimaryRuntime(const NodeContext& context, NodeState& state,
-                               const pb::Configuration& configuration,
-                               PeerMonitor& monitor, LogWriter& writer,
-                               Snapshot snapshot, NodeStatistics& statistics)
+                               const pb::Directive& recover,
+                               PeerMonitor& monitor, PrimaryTerm& term,
+                               NodeStatistics& statistics)
     : context_(context),
       state_(state),
-      configuration_(configuration),
-      monitor_(monitor),
-      writer_(writer),
+      configuration_(recover.recover().next()),
+      writer_(*term.writer),
       statistics_(statistics),
-      initial_statistics_(statistics),
-      has_lps_(!list_primary_lps(configuration, context.get_index()).empty()),
-      links_(context, configuration.epoch(), monitor),
-      timeline_(context, configuration, state.replicas, state.clock, links_,
-                state.window, std::move(snapshot)),
+      initial_statistics_(term.initial_statistics),
+      has_lps_(!term.lps.empty()),
+      links_(term.links),
+      timeline_(term.timeline),
       grants_(
-          context, configuration, state.clock, state.tree,
+          context, configuration_, state.clock, state.tree,
           std::bind_front(&PrimaryAdmission::handle_revocation, &admission_)),
       admission_(context, state.view, state.clock, state.replicas, state.loader,
-                 writer, state.gate_sources, state.write_order, state.memory,
+                 writer_, state.gate_sources, state.write_order, state.memory,
                  state.tree, grants_, [this](const ReadingSet& readings) {
                    statistics_.admitted_reading_count += readings.size();
                    has_new_readings_ = true;
                    load_.record_readings(readings, context_.model);
                    timeline_.add_readings(readings);
                  }) {
+  timeline_.start_epoch(recover, links_.start_epoch(configuration_, monitor));
   admission_.record_commit(timeline_.get_final_time());
 }
 
@@ -87,11 +86,6 @@ pb::SwitchReport PrimaryRuntime::handle_switch_directive(
       directive.has_admission_limit() ? directive.admission_limit()
                                       : kMaxTime));
   return report;
-}
-
-void PrimaryRuntime::handle_batch(NodeIndex sender,
-                                  const pb::EventBatch& batch) {
-  timeline_.receive_batch(sender, batch);
 }
 
 void PrimaryRuntime::admit_readings(const pb::AdmitRequest& request,
@@ -200,13 +194,14 @@ void PrimaryRuntime::report_wave(const ParticipantMachine::Wave& wave,
   reported_time_ = std::max(reported_time_, gvt.minimum_time);
   writer_.await_durable_before(
       reported_time_,
-      [this, report = std::move(report), send_report = std::move(send_report)](
-          const absl::Status& status) mutable {
+      lifetime_.guard_callback([this, report = std::move(report),
+                                send_report = std::move(send_report)](
+                                   const absl::Status& status) mutable {
         if (!status.ok()) return;
         report.add_primaries(context_.get_index());
         report.add_batch_counts(writer_.get_durable_batch_count());
         send_report(std::move(report));
-      });
+      }));
 }
 
 void PrimaryRuntime::add_warnings(pb::Report& report) const {

@@ -9,35 +9,27 @@
 #include "membership/peer_monitor.h"
 #include "placement/load_sampler.h"
 #include "replication/history_maintainer.h"
-#include "replication/log_writer.h"
-#include "twin/live_timeline.h"
-#include "twin/node_state.h"
 #include "twin/participant_machine.h"
-#include "twin/twin_service.h"
+#include "twin/primary_term.h"
 
 namespace twinwarp {
 
-// Runs the LPs of which this node is the primary: admits their readings,
+// Runs a PrimaryTerm for one epoch: admits the readings of its LPs,
 // simulates them, logs their history and grants time. All of that may precede
 // the epoch's activation, for which only the verdicts and the coordinator wait.
 class PrimaryRuntime {
  public:
-  // Builds the engine from `snapshot`. `configuration`, `monitor` and `writer`
-  // must outlive the runtime. `statistics` accumulates.
+  // `recover`, `monitor` and `term` must outlive the runtime. `statistics`
+  // accumulates.
   PrimaryRuntime(const NodeContext& context, NodeState& state,
-                 const pb::Configuration& configuration, PeerMonitor& monitor,
-                 LogWriter& writer, Snapshot snapshot,
-                 NodeStatistics& statistics);
+                 const pb::Directive& recover, PeerMonitor& monitor,
+                 PrimaryTerm& term, NodeStatistics& statistics);
 
   void start_running();
   bool is_running() const { return is_running_; }
   bool is_active() const { return maintainer_.has_value(); }
   // The first wave activates the runtime.
   void handle_wave(const pb::Directive& directive);
-  void handle_batch(NodeIndex sender, const pb::EventBatch& batch);
-  void handle_acknowledgement(NodeIndex sender, std::uint64_t batch_count) {
-    links_.record_acknowledgement(sender, batch_count);
-  }
   // Interrupts the requests in progress.
   void end_epoch();
 
@@ -66,13 +58,12 @@ class PrimaryRuntime {
   NodeState& state_;
   LoadSampler load_{context_.clock, context_.model.lp_count};
   const pb::Configuration& configuration_;
-  PeerMonitor& monitor_;
   LogWriter& writer_;
   NodeStatistics& statistics_;
-  const NodeStatistics initial_statistics_;
+  const NodeStatistics& initial_statistics_;
   const bool has_lps_;
-  EventLinks links_;
-  LiveTimeline timeline_;
+  EventLinks& links_;
+  LiveTimeline& timeline_;
   GrantIssuer grants_;
   PrimaryAdmission admission_;
   // From the activation on.
@@ -85,6 +76,7 @@ class PrimaryRuntime {
   // Of the last pb::SwitchDirective.
   std::uint64_t switch_round_ = 0;
   bool is_history_complete_ = false;
+  Lifetime lifetime_;
 };
 
 }  // namespace twinwarp

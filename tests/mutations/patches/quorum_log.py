@@ -31,7 +31,7 @@ MUTATIONS = [
     Mutation(
         "accept_append_after_fence",
         "replication/replica_server.cc",
-        "append.epoch() < replicas_.get_epoch()",
+        "is_fenced(append.lps(), append.epoch())",
         "!MUTANT && ORIGINAL",
     ),
     Mutation(

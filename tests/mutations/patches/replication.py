@@ -37,7 +37,7 @@ MUTATIONS = [
     Mutation(
         "seal_void_batches",
         "replication/replica_store.cc",
-        "if (end.epoch() <= replica->synced_epoch) result = end;",
+        "if (replica->is_log_current(end)) result = end;",
         "ORIGINAL if (MUTANT) result.set_time(end.time());",
     ),
     Mutation(
@@ -49,7 +49,7 @@ MUTATIONS = [
     Mutation(
         "accept_replica_of_old_epoch",
         "replication/tentative_history.cc",
-        "synced_epoch < commit.epoch()",
+        "!is_log_current(commit)",
         "(ORIGINAL && !MUTANT)",
     ),
     Mutation(
