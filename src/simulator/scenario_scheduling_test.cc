@@ -288,6 +288,40 @@ TEST_F(ManyWorkersTest, SimultaneousReplicatedScenariosEndInTurn) {
   EXPECT_LT(durations[1], durations.back() * 0.7);
 }
 
+TEST_F(ManyWorkersTest, NarrowChangeWaitsForItsRecordingsBesideIdleNodes) {
+  set_task_intervals(10 * kMillisecond);
+
+  const pb::ScenarioExecution execution =
+      run_scenario(create_paired_request(5)).execution();
+
+  EXPECT_EQ(execution.differential_run_count(), 5);
+}
+
+TEST_F(ManyWorkersTest, FirstReplicationsOfAWideChangeSuspendLaterOnes) {
+  set_task_intervals(20 * kMillisecond);
+  // Its recordings serve the baselines of the last request.
+  const Duration run_duration =
+      run_scenario(create_paired_request(5)).execution().wall_duration() / 2;
+  pb::ScenarioRequest request = create_request();
+  request.set_planner("earlier");
+  request.set_engine(pb::ScenarioRequest::SEQUENTIAL);
+  request.set_horizon(30 * kMinute);
+  request.set_sample_interval(3 * kSecond);
+  request.set_replication_count(15);
+  const std::string earlier_id = submit_scenario(request);
+  environment_.run_for(kSecond);
+  request = create_paired_request(5);
+  for (ObjectIndex object = 0; object < 100; ++object)
+    request.add_selected_objects(object);
+
+  const pb::ScenarioRecord record = run_scenario(request);
+
+  EXPECT_LT(record.execution().wall_duration(), 1.5 * run_duration);
+  EXPECT_EQ(count_replications(wait_for_record(
+                earlier_id, [](const auto& /*record*/) { return true; })),
+            0);
+}
+
 TEST_F(ManyWorkersTest, EveryPlannerGetsItsFirstReplicationsEarly) {
   constexpr int kPlannerCount = 20;
   set_task_intervals(10 * kMillisecond);

@@ -113,16 +113,17 @@ pb::BaselineUse BaselineEntry::specify_use(NodeIndex node) const {
 
 // The runs that occupy its nodes may last as long again as they have.
 Duration BaselineEntry::estimate_wait(Time now) const {
-  return (demand + now - last_served_time) /
+  return (short_demand + now - last_served_time) /
          std::max<Duration>(std::ssize(copies) + std::ssize(transfers), 1);
 }
 
 bool BaselineDirectory::start_runs(DispatchStage stage, NodePool& pool) {
-  if (stage == DispatchStage::kSpare) start_backup_recordings(pool);
-  if (stage != DispatchStage::kBackup) return true;
-  start_transfers(pool.list_idle_nodes());
+  if (stage == DispatchStage::kSpare) {
+    start_backup_recordings(pool);
+    start_transfers(pool.list_idle_nodes());
+  }
   // The idle nodes will soon have work for the waiting runs.
-  return !has_awaited_transfers();
+  return stage != DispatchStage::kBackup || !has_awaited_transfers();
 }
 
 std::vector<NodeIndex> BaselineDirectory::tick() {
@@ -331,10 +332,44 @@ bool BaselineDirectory::fits_cache(Duration horizon,
 }
 
 void BaselineDirectory::reset_demand() {
+  total_demand_ = 0;
   for (const auto& [key, entry] : entries_) {
-    if (std::exchange(entry->demand, 0) == 0)
+    entry->demand = 0;
+    if (std::exchange(entry->short_demand, 0) == 0)
       entry->last_served_time = context_.get_monotonic_time();
   }
+}
+
+void BaselineDirectory::add_demand(BaselineEntry& entry, Duration run_duration,
+                                   bool is_short) {
+  total_demand_ += run_duration;
+  entry.demand += run_duration;
+  if (is_short) entry.short_demand += run_duration;
+}
+
+Duration BaselineDirectory::estimate_excess_wait(
+    const BaselineEntry& entry) const {
+  const auto thread_count = static_cast<Duration>(
+      eligible_nodes_.size() * context_.executor.get_thread_count());
+  return entry.estimate_wait(context_.get_monotonic_time()) -
+         total_demand_ / std::max<Duration>(thread_count, 1);
+}
+
+std::vector<NodeIndex> BaselineDirectory::exclude_awaited_nodes(
+    std::vector<NodeIndex> nodes) const {
+  for (const auto& [key, entry] : entries_) {
+    if (entry->short_demand == 0) continue;
+    for (const auto& [node, copy] : entry->copies) std::erase(nodes, node);
+  }
+  return nodes;
+}
+
+std::vector<NodeIndex> BaselineDirectory::prefer_unused_nodes(
+    std::vector<NodeIndex> nodes) const {
+  const std::map<NodeIndex, CacheLoad> loads = measure_cache_loads();
+  if (loads.size() < eligible_nodes_.size())
+    std::erase_if(nodes, [&](NodeIndex node) { return loads.contains(node); });
+  return nodes;
 }
 
 std::unique_ptr<RunMonitor> BaselineDirectory::start_run(
@@ -412,13 +447,13 @@ BaselineDirectory::list_entries_to_copy() const {
     const std::size_t count = entry->copies.size() + entry->transfers.size();
     // Each copy is the source of one transfer at a time.
     const bool lacks_copy = entry->is_hot && count == 1;
-    if ((entry->demand == 0 && !lacks_copy) || entry->recording ||
+    if ((entry->short_demand == 0 && !lacks_copy) || entry->recording ||
         entry->transfers.size() >= entry->copies.size() ||
         count >= kMaxCopyCount ||
         entry->failed_transfer_count >= kMaxFailedTransferCount) {
       continue;
     }
-    entries.emplace(entry->estimate_wait(context_.get_monotonic_time()) +
+    entries.emplace(std::max<Duration>(estimate_excess_wait(*entry), 0) +
                         (lacks_copy ? estimate_transfer_duration() + 1 : 0),
                     entry.get());
   }
@@ -437,7 +472,10 @@ void BaselineDirectory::start_transfers(
   const auto entries = list_entries_to_copy();
   if (entries.empty() || entries.begin()->first <= transfer_duration) return;
   std::set<NodeIndex> receivers;
+  std::set<NodeIndex> recorders;
   for (const auto& [key, entry] : entries_) {
+    if (entry->recording)
+      recorders.insert(entry->recording->get_run().get_nodes().front());
     for (const auto& [node, run] : entry->transfers) receivers.insert(node);
   }
   std::map<NodeIndex, CacheLoad> loads = measure_cache_loads();
@@ -445,9 +483,11 @@ void BaselineDirectory::start_transfers(
   std::ranges::stable_sort(targets, {},
                            [&](NodeIndex node) { return loads[node].penalty; });
   targets.insert(targets.end(), eligible_nodes_.begin(), eligible_nodes_.end());
-  // With two awaited baselines, a node evicts one when a second run starts.
-  std::erase_if(targets,
-                [&](NodeIndex node) { return loads[node].awaited_bytes > 0; });
+  // When a second run starts, a node with two baselines evicts one or cancels
+  // its recording.
+  std::erase_if(targets, [&](NodeIndex node) {
+    return loads[node].awaited_bytes > 0 || recorders.contains(node);
+  });
   for (const auto& [wait, entry] : entries) {
     if (wait <= transfer_duration ||
         receivers.size() * kTransferNodeDivisor >= eligible_nodes_.size())
@@ -473,7 +513,7 @@ bool BaselineDirectory::has_awaited_transfers() const {
   const Duration max_age = std::max(2 * estimate_transfer_duration(), kSecond);
   for (const auto& [key, entry] : entries_) {
     for (const auto& [node, run] : entry->transfers) {
-      if (entry->demand > 0 && run->get_age() < max_age) return true;
+      if (entry->short_demand > 0 && run->get_age() < max_age) return true;
     }
   }
   return false;

@@ -50,7 +50,7 @@ struct BaselineEntry {
   std::optional<NodeIndex> find_copy(const std::vector<NodeIndex>& nodes) const;
   // Returns how a run on `node` gets the longest copy.
   pb::BaselineUse specify_use(NodeIndex node) const;
-  // Returns how long a further run would wait for a node with a copy.
+  // Returns how long a further short run would wait for a node with a copy.
   Duration estimate_wait(Time now) const;
 
   pb::BaselineId id;
@@ -66,9 +66,11 @@ struct BaselineEntry {
   std::uint32_t failed_transfer_count = 0;
   // The expected duration of all runs that wait for this baseline.
   Duration demand = 0;
+  // The part of `demand` that is short runs; see BaselinePlan::has_short_runs.
+  Duration short_demand = 0;
   // Whether most requests need it, so that it gets a second copy in advance.
   bool is_hot = false;
-  // When no run waited for it, or one started.
+  // When no short run waited for it, or one started.
   Time last_served_time = 0;
   Time last_use_time = 0;
 };
@@ -112,6 +114,18 @@ class BaselineDirectory : public RunProducer {
 
   // Precedes the addition of each waiting run to BaselineEntry::demand.
   void reset_demand();
+  void add_demand(BaselineEntry& entry, Duration run_duration, bool is_short);
+  // Returns how much longer the short runs of `entry` will wait than all runs
+  // would if any node could take them.
+  Duration estimate_excess_wait(const BaselineEntry& entry) const;
+  // Returns `nodes` without those that have a baseline for which short runs
+  // wait.
+  std::vector<NodeIndex> exclude_awaited_nodes(
+      std::vector<NodeIndex> nodes) const;
+  // Returns `nodes` without those that have, record or receive a current
+  // baseline, unless all nodes of the cluster do.
+  std::vector<NodeIndex> prefer_unused_nodes(
+      std::vector<NodeIndex> nodes) const;
 
   // Records or extends `entry` on a node of `idle_nodes`, which it returns.
   // Starts nothing if that would evict a baseline for which a run waits.
@@ -161,13 +175,14 @@ class BaselineDirectory : public RunProducer {
                                         NodeIndex node);
   // Repeats the slowest recordings on idle nodes of `pool`.
   void start_backup_recordings(NodePool& pool);
-  // Copies the baselines with the longest waits to nodes that have no awaited
-  // one, `idle_nodes` first, as far as a copy takes less time than it saves.
+  // Copies the baselines with the longest excess waits to nodes that have no
+  // awaited one, `idle_nodes` first, as far as a copy takes less time than
+  // that.
   void start_transfers(const std::vector<NodeIndex>& idle_nodes);
   Duration estimate_transfer_duration() const;
   // Ignores those that are overdue.
   bool has_awaited_transfers() const;
-  // By the time for which their runs will wait, the longest first.
+  // By their excess wait, the longest first.
   std::multimap<Duration, BaselineEntry*, std::greater<>> list_entries_to_copy()
       const;
   void poll_transfers(BaselineEntry& entry);
@@ -183,6 +198,8 @@ class BaselineDirectory : public RunProducer {
   // Of the recordings with recorded_horizon_.
   StragglerDetector stragglers_;
   Duration recorded_horizon_ = 0;
+  // The sum of BaselineEntry::demand.
+  Duration total_demand_ = 0;
   // Of the latest transfer.
   std::optional<Duration> transfer_duration_;
   Time commit_point_ = kMinTime;

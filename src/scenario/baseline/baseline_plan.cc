@@ -10,11 +10,10 @@ namespace {
 
 // Durations relative to a full run; see journal/shared-baselines.md.
 constexpr double kRecordingCost = 1.2;
-constexpr double kNarrowChangeCost = 0.35;
-constexpr double kWideChangeCost = 0.7;
+constexpr double kNarrowChangeCost = 0.2;
+constexpr double kWideChangeCost = 0.8;
+constexpr double kMaxShortRunCost = 0.4;
 constexpr std::uint32_t kMaxNarrowObjectCount = 20;
-// A full run that starts later ends after the recording and a differential run.
-constexpr double kMaxOvertakenProgress = 0.25;
 // These end a cycle of recording and eviction, or of recording and failure.
 constexpr std::uint32_t kMaxCompletedRecordingCount = 3;
 constexpr std::uint32_t kMaxFailedRecordingCount = 2;
@@ -151,12 +150,9 @@ BaselinePlan::Step BaselinePlan::take_step(
   const Duration cached_horizon = entry->get_cached_horizon();
   if (cached_horizon < horizon_) {
     if (mode_ == BaselineMode::kRecorded && entry->recording) {
-      const bool overtakes_recording =
-          has_spare_nodes && cached_horizon == 0 &&
-          !is_computed_by_recording(run_index) &&
-          (!has_narrow_changes_ ||
-           entry->recording->get_run().get_status().progress() <
-               kMaxOvertakenProgress);
+      const bool overtakes_recording = has_spare_nodes && cached_horizon == 0 &&
+                                       !is_computed_by_recording(run_index) &&
+                                       !has_short_runs();
       return {overtakes_recording ? Kind::kRun : Kind::kWait,
               idle_nodes.front()};
     }
@@ -168,17 +164,28 @@ BaselinePlan::Step BaselinePlan::take_step(
     if (cached_horizon < horizon_ / 2) return {Kind::kIndependent};
   }
   if (const std::optional<NodeIndex> node = entry->find_copy(idle_nodes)) {
-    entry->last_served_time = now;
+    if (has_short_runs()) entry->last_served_time = now;
     return {Kind::kRun, *node, entry->specify_use(*node)};
   }
-  // The baseline saves a wide change less than any wait for it costs.
-  const auto saved_duration = static_cast<Duration>(
-      (1 - kNarrowChangeCost) * static_cast<double>(run_duration_));
-  if (!has_spare_nodes ||
-      (has_narrow_changes_ && entry->estimate_wait(now) < saved_duration))
-    return {Kind::kWait};
-  entry->demand -= std::min(entry->demand - 1, run_duration_ - saved_duration);
+  if (!has_spare_nodes) return {Kind::kWait};
+  if (has_short_runs()) {
+    const Duration duration = estimate_differential_duration();
+    if (!entry->transfers.empty() || directory_.estimate_excess_wait(*entry) <
+                                         estimate_full_duration() - duration)
+      return {Kind::kWait};
+    entry->short_demand -= std::min(entry->short_demand - 1, duration);
+  }
   return {Kind::kRun, idle_nodes.front()};
+}
+
+std::optional<BaselinePlan::Step> BaselinePlan::find_early_step(
+    std::uint32_t run_index, const std::vector<NodeIndex>& nodes) const {
+  if (has_short_runs()) return find_differential_step(run_index, nodes);
+  if (!has_baseline(run_index) || is_computed_by_recording(run_index) ||
+      nodes.empty())
+    return std::nullopt;
+  return find_differential_step(run_index, nodes)
+      .value_or(Step{Step::Kind::kRun, nodes[0]});
 }
 
 std::optional<BaselinePlan::Step> BaselinePlan::find_differential_step(
@@ -191,13 +198,38 @@ std::optional<BaselinePlan::Step> BaselinePlan::find_differential_step(
   return Step{Step::Kind::kRun, *node, entry->specify_use(*node)};
 }
 
-double BaselinePlan::get_assumed_cost() const {
-  return has_narrow_changes_ ? kNarrowChangeCost : kWideChangeCost;
+Duration BaselinePlan::estimate_full_duration() const {
+  const Duration recording_duration =
+      directory_.get_recording_duration(horizon_);
+  return recording_duration == 0
+             ? run_duration_
+             : static_cast<Duration>(static_cast<double>(recording_duration) /
+                                     kRecordingCost);
 }
 
-void BaselinePlan::add_demand(std::uint32_t run_index, Duration run_duration) {
-  if (const auto& entry = entries_[run_index / runs_per_replication_])
-    entry->demand += std::max<Duration>(run_duration, 1);
+Duration BaselinePlan::estimate_differential_duration() const {
+  if (const Duration median = differential_durations_.get_median_duration())
+    return median;
+  return static_cast<Duration>(
+      (has_narrow_changes_ ? kNarrowChangeCost : kWideChangeCost) *
+      static_cast<double>(estimate_full_duration()));
+}
+
+bool BaselinePlan::has_short_runs() const {
+  return has_narrow_changes_ ||
+         static_cast<double>(estimate_differential_duration()) <
+             kMaxShortRunCost * static_cast<double>(estimate_full_duration());
+}
+
+void BaselinePlan::add_demand(std::uint32_t run_index) {
+  const BaselineReference& entry = entries_[run_index / runs_per_replication_];
+  if (entry == nullptr) return;
+  // One recording computes that run of all scenarios.
+  const bool is_shared =
+      is_computed_by_recording(run_index) && needs_recording(entry);
+  directory_.add_demand(
+      *entry, is_shared ? 1 : estimate_differential_duration() + 1,
+      has_short_runs() && entry->get_cached_horizon() >= horizon_);
 }
 
 void BaselinePlan::release_entries(std::uint32_t replication_count) {

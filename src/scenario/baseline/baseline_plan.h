@@ -55,6 +55,9 @@ class BaselinePlan {
   BaselinePlan(BaselineDirectory& directory, const pb::ScenarioRequest& request,
                BaselineMode mode, Duration run_duration);
 
+  bool has_baseline(std::uint32_t run_index) const {
+    return entries_[run_index / runs_per_replication_] != nullptr;
+  }
   // Returns null unless a recording has computed the run.
   SharedResult find_result(std::uint32_t run_index) const;
 
@@ -63,16 +66,27 @@ class BaselinePlan {
   Step take_step(std::uint32_t run_index,
                  const std::vector<NodeIndex>& idle_nodes, bool has_spare_nodes,
                  Time now);
+  // Returns a kRun step on one of `nodes` for a run that no recording computes.
+  // Only a short run needs a node with its baseline.
+  std::optional<Step> find_early_step(
+      std::uint32_t run_index, const std::vector<NodeIndex>& nodes) const;
   // Returns a kRun step if one of `idle_nodes` has the whole baseline.
   std::optional<Step> find_differential_step(
       std::uint32_t run_index, const std::vector<NodeIndex>& idle_nodes) const;
 
-  // Whether the changes select only a few objects.
-  bool is_narrow() const { return has_narrow_changes_; }
-  // The duration of a differential run, relative to a full one.
-  double get_assumed_cost() const;
+  // Whether a differential run takes a fraction of a full one, as if the
+  // changes select only a few objects. Only then is a baseline worth a wait or
+  // a copy.
+  bool has_short_runs() const;
+  void record_differential_run(Duration duration) {
+    differential_durations_.record_duration(duration);
+  }
+  // Whether a new differential run would end sooner.
+  bool is_straggler(Duration remaining_duration) const {
+    return remaining_duration > estimate_differential_duration();
+  }
   // Adds a waiting run to BaselineEntry::demand.
-  void add_demand(std::uint32_t run_index, Duration run_duration);
+  void add_demand(std::uint32_t run_index);
 
   // Ends the use of the baselines of the first `replication_count`.
   void release_entries(std::uint32_t replication_count);
@@ -80,6 +94,8 @@ class BaselinePlan {
  private:
   bool is_computed_by_recording(std::uint32_t run_index) const;
   bool needs_recording(const BaselineReference& entry) const;
+  Duration estimate_full_duration() const;
+  Duration estimate_differential_duration() const;
 
   BaselineDirectory& directory_;
   const Duration run_duration_;
@@ -91,6 +107,7 @@ class BaselinePlan {
   const bool has_changes_;
   const bool has_narrow_changes_;
   const bool has_watched_parts_;
+  StragglerDetector differential_durations_;
   // By replication.
   std::vector<BaselineReference> entries_;
 };

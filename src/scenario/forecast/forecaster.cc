@@ -214,8 +214,7 @@ bool Forecaster::start_runs(DispatchStage stage, NodePool& pool) {
   if (stage != DispatchStage::kMaintenance || !needs_dispatch()) return true;
   NodePool spare_pool = pool;
   baselines_.reserve_used_nodes(spare_pool);
-  NodePool urgent_pool = pool_builder_.create_preemption_pool(
-      pool.count_threads() / kPreemptedThreadDivisor);
+  NodePool urgent_pool = pool_builder_.create_preemption_pool();
   for (NodePool candidates : {spare_pool, pool, urgent_pool})
     start_run(candidates, Sharing::kNever);
   start_run(urgent_pool, Sharing::kAlways);

@@ -20,9 +20,7 @@ namespace {
 constexpr Duration kLeaseDuration = 3 * kSecond;
 // A run with a result key waits this long for the next scheduler.
 constexpr Duration kOrphanDuration = 15 * kSecond;
-// For this long after its start, a run limits each of a lower priority to one
-// task for each kBackgroundSliceInterval.
-constexpr Duration kMaxPreemptionDuration = 10 * kSecond;
+// A suspended run gets one task in this interval.
 constexpr Duration kBackgroundSliceInterval = 200 * kMillisecond;
 // These caches get one in this many bytes of the memory limit.
 constexpr std::size_t kForkMemoryDivisor = 32;

@@ -23,6 +23,8 @@ namespace twinwarp {
 // Takes a pb::RunPoll and answers with a pb::RunStatus, when the run has an
 // outcome or after kRunPollInterval.
 inline constexpr Duration kRunPollInterval = 250 * kMillisecond;
+// For this long after its start, a run suspends those of a lower priority.
+inline constexpr Duration kMaxPreemptionDuration = 20 * kSecond;
 
 // A query function that returns each node's pb::NodeInventory.
 inline constexpr char kInventoryFunction[] = "scenario.inventory";

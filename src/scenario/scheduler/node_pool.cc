@@ -53,6 +53,13 @@ void NodePool::add_run(const std::vector<NodeIndex>& nodes, bool is_long) {
   }
 }
 
+void NodePool::penalize_busier_nodes(const NodePool& other, double factor) {
+  for (auto& [node, load] : loads_) {
+    if (other.loads_.at(node).run_count > load.run_count)
+      load.penalty *= factor;
+  }
+}
+
 absl::StatusOr<WorkerRange> NodePool::get_worker_range(
     const pb::ScenarioRequest& request) const {
   std::size_t limit =
@@ -181,7 +188,7 @@ void NodePool::sort_fastest_first(std::vector<NodeIndex>& nodes,
   // Ties go to the highest index, because the control nodes have the lowest.
   for (const NodeIndex node : nodes) {
     keys.emplace_back(std::pow(costs_.get_availability(node), worker_count) /
-                          estimate_slowdown(node),
+                          estimate_slowdown(node) / loads_.at(node).penalty,
                       node);
   }
   std::ranges::sort(keys, std::greater());

@@ -56,6 +56,10 @@ class NodePool {
 
   void add_run(const std::vector<NodeIndex>& nodes, bool is_long);
 
+  // A node that has more runs in `other` is chosen as if it were `factor` times
+  // slower.
+  void penalize_busier_nodes(const NodePool& other, double factor);
+
   void extend_memory_budget(std::size_t size_bytes) {
     sizing_.memory_budget_bytes += size_bytes;
   }
@@ -86,6 +90,7 @@ class NodePool {
  private:
   struct Load {
     double slowdown = 1;
+    double penalty = 1;
     bool is_spared = false;
     std::size_t run_count = 0;
     std::size_t long_run_count = 0;

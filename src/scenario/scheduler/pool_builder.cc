@@ -6,6 +6,10 @@ namespace twinwarp {
 namespace {
 
 constexpr Duration kSuspicionDuration = 2 * kSecond;
+// A suspended run keeps part of the cache and the thread. An early one also
+// delays the first interval of one or many scenarios.
+constexpr double kSuspendedRunPenalty = 1.5;
+constexpr double kSuspendedEarlyRunPenalty = 4;
 
 }  // namespace
 
@@ -45,12 +49,13 @@ NodePool PoolBuilder::create_loaded_pool(pb::RunPriority priority) const {
   return pool;
 }
 
-NodePool PoolBuilder::create_preemption_pool(std::size_t thread_count) const {
-  // A suspended early run delays the first interval of one or many scenarios.
-  const NodePool pool = create_loaded_pool(pb::EARLY_RUN);
-  return 2 * pool.list_idle_nodes().size() > thread_count
-             ? pool
-             : create_loaded_pool(pb::URGENT_RUN);
+NodePool PoolBuilder::create_preemption_pool() const {
+  NodePool pool = create_loaded_pool(pb::URGENT_RUN);
+  pool.penalize_busier_nodes(create_loaded_pool(pb::BACKGROUND_RUN),
+                             kSuspendedRunPenalty);
+  pool.penalize_busier_nodes(create_loaded_pool(pb::EARLY_RUN),
+                             kSuspendedEarlyRunPenalty);
+  return pool;
 }
 
 }  // namespace twinwarp

@@ -27,8 +27,8 @@ class PoolBuilder {
   NodePool create_empty_pool() const { return create_pool({}); }
   // Omits the suspected nodes, and the runs that one with `priority` suspends.
   NodePool create_loaded_pool(pb::RunPriority priority) const;
-  // For an urgent run on about `thread_count` threads.
-  NodePool create_preemption_pool(std::size_t thread_count) const;
+  // For an urgent run. It prefers the nodes on which that suspends least.
+  NodePool create_preemption_pool() const;
 
  private:
   using SuspicionEndTimes = std::map<NodeIndex, Time>;

@@ -11,6 +11,7 @@
 #include "scenario/extension.h"
 #include "scenario/membership.h"
 #include "scenario/request.h"
+#include "scenario/run/run_host.h"
 #include "scenario/study.h"
 
 namespace twinwarp {
@@ -214,10 +215,23 @@ bool ScenarioJob::can_start_run() const {
          is_in_window(*pending_runs_.begin());
 }
 
+// Any node can take a long run, so it leaves those with baselines to short
+// runs. A scenario keeps one thread regardless.
+std::vector<NodeIndex> ScenarioJob::list_usable_nodes(
+    const NodePool& pool) const {
+  std::vector<NodeIndex> nodes = pool.list_idle_nodes();
+  if (baseline_plan_.has_short_runs()) return nodes;
+  // A later short run could not suspend an early one.
+  if (lacks_first_replications())
+    return baselines_.prefer_unused_nodes(std::move(nodes));
+  return runs_.empty() ? nodes
+                       : baselines_.exclude_awaited_nodes(std::move(nodes));
+}
+
 ScenarioJob::StartOutcome ScenarioJob::start_planned_run(NodePool& pool,
                                                          bool has_spare_nodes) {
   using Kind = BaselinePlan::Step::Kind;
-  const std::vector<NodeIndex> idle_nodes = pool.list_idle_nodes();
+  const std::vector<NodeIndex> idle_nodes = list_usable_nodes(pool);
   const Time now = context_.get_monotonic_time();
   for (const std::uint32_t index : pending_runs_) {
     if (!is_in_window(index)) break;
@@ -259,22 +273,21 @@ bool ScenarioJob::lacks_first_replications() const {
 
 ScenarioJob::StartOutcome ScenarioJob::start_early_run(
     NodePool& pool, const NodePool& early_pool) {
-  if (!baseline_plan_.is_narrow()) {
-    return start_planned_run(pool, /*has_spare_nodes=*/true) ==
-                   StartOutcome::kStarted
-               ? StartOutcome::kStarted
-               : StartOutcome::kWaiting;
+  const bool has_short_runs = baseline_plan_.has_short_runs();
+  if (!has_short_runs && start_planned_run(pool, /*has_spare_nodes=*/true) ==
+                             StartOutcome::kStarted) {
+    return StartOutcome::kStarted;
   }
-  const std::vector<NodeIndex> nodes = early_pool.list_idle_nodes();
+  const std::vector<NodeIndex> nodes = list_usable_nodes(early_pool);
   const std::uint32_t end =
-      get_request().has_precision()
+      get_request().has_precision() || !has_short_runs
           ? kFirstReplicationCount * count_runs_per_replication(get_request())
           : count_runs(get_request());
   for (const std::uint32_t index : pending_runs_) {
     if (index >= end || !is_in_window(index)) break;
     if (cached_runs_.contains(index) || raised_worker_counts_.contains(index))
       continue;
-    if (const auto step = baseline_plan_.find_differential_step(index, nodes)) {
+    if (const auto step = baseline_plan_.find_early_step(index, nodes)) {
       launch_step(index, *step, pool);
       return StartOutcome::kStarted;
     }
@@ -283,12 +296,16 @@ ScenarioJob::StartOutcome ScenarioJob::start_early_run(
 }
 
 pb::RunPriority ScenarioJob::choose_priority(
-    const pb::RunSpecification& specification) const {
+    std::uint32_t run_index, const pb::RunSpecification& specification) const {
   if (!is_replicated() || specification.nodes_size() > 1) return pb::URGENT_RUN;
-  return specification.has_baseline_use() && baseline_plan_.is_narrow() &&
-                 has_changes(get_request()) && lacks_first_replications()
-             ? pb::EARLY_RUN
-             : pb::BACKGROUND_RUN;
+  const bool is_early =
+      baseline_plan_.has_short_runs()
+          ? specification.has_baseline_use() && lacks_first_replications()
+          : baseline_plan_.has_baseline(run_index) &&
+                run_index < kFirstReplicationCount *
+                                count_runs_per_replication(get_request());
+  return is_early && has_changes(get_request()) ? pb::EARLY_RUN
+                                                : pb::BACKGROUND_RUN;
 }
 
 void ScenarioJob::launch_step(std::uint32_t run_index,
@@ -302,15 +319,8 @@ void ScenarioJob::launch_step(std::uint32_t run_index,
 }
 
 void ScenarioJob::add_baseline_demand() {
-  Duration run_duration = stragglers_.get_median_duration();
-  if (run_duration == 0) {
-    run_duration =
-        static_cast<Duration>(baseline_plan_.get_assumed_cost() *
-                              static_cast<double>(estimate_run_duration(
-                                  context_, get_request().horizon())));
-  }
   for (const std::uint32_t index : pending_runs_) {
-    if (is_in_window(index)) baseline_plan_.add_demand(index, run_duration);
+    if (is_in_window(index)) baseline_plan_.add_demand(index);
   }
 }
 
@@ -343,7 +353,7 @@ void ScenarioJob::launch_run(std::uint32_t run_index,
                              pb::RunSpecification specification) {
   context_.run_costs.assign_workers(nodes, context_.get_monotonic_time(),
                                     specification);
-  specification.set_priority(choose_priority(specification));
+  specification.set_priority(choose_priority(run_index, specification));
   pending_runs_.erase(run_index);
   // The checkpoints of a forecast are of no use to another scheduler, and its
   // queries need whole LPs.
@@ -362,18 +372,12 @@ void ScenarioJob::launch_run(std::uint32_t run_index,
 void ScenarioJob::start_backup_runs(NodePool& pool) {
   std::multimap<Duration, std::uint32_t, std::greater<>> slow_runs;
   for (const auto& [index, attempts] : runs_) {
-    const RunMonitor& run = attempts.get_run();
-    const std::optional<Duration> remaining = run.estimate_remaining_duration();
-    if (!remaining || attempts.has_had_backup() ||
-        raised_worker_counts_.contains(index))
-      continue;
-    const bool is_slow =
-        stragglers_.get_median_duration() == 0
-            ? !run.get_status().is_differential() && baseline_plan_.is_narrow()
-            : stragglers_.is_straggler(remaining);
-    const auto step = is_slow ? baseline_plan_.find_differential_step(
-                                    index, pool.list_idle_nodes())
-                              : std::nullopt;
+    const auto remaining = attempts.estimate_remaining_duration();
+    if (!remaining || raised_worker_counts_.contains(index)) continue;
+    const auto step = baseline_plan_.is_straggler(*remaining)
+                          ? baseline_plan_.find_differential_step(
+                                index, pool.list_idle_nodes())
+                          : std::nullopt;
     if (step) {
       launch_step(index, *step, pool);
     } else {
@@ -454,7 +458,10 @@ void ScenarioJob::add_runs_to_pool(NodePool& pool,
                                    pb::RunPriority priority) const {
   for (const auto& [index, attempts] : runs_) {
     for (const RunMonitor* const run : attempts.list_runs()) {
-      if (run->get_specification().priority() <= priority)
+      const pb::RunPriority own_priority = run->get_specification().priority();
+      const bool has_lost_priority = own_priority == pb::EARLY_RUN &&
+                                     run->get_age() >= kMaxPreemptionDuration;
+      if ((has_lost_priority ? pb::BACKGROUND_RUN : own_priority) <= priority)
         pool.add_run(run->get_nodes(), run->get_age() >= kLongRunAge);
     }
   }
@@ -530,7 +537,7 @@ void ScenarioJob::complete_run(std::uint32_t run_index,
              std::make_shared<const std::string>(run->take_result()));
   pb::ScenarioExecution& execution = *record_.mutable_execution();
   if (run->get_status().is_differential()) {
-    stragglers_.record_duration(run->get_age());
+    baseline_plan_.record_differential_run(run->get_age());
     execution.set_differential_run_count(execution.differential_run_count() +
                                          1);
   }

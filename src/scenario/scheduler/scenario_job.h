@@ -63,9 +63,8 @@ class ScenarioJob {
   StartOutcome start_planned_run(NodePool& pool, bool has_spare_nodes);
   // Whether fewer than kFirstReplicationCount have started.
   bool lacks_first_replications() const;
-  // Starts a run that start_planned_run keeps waiting for a busy node. A narrow
-  // change suspends a run of `early_pool`, and a wide one does without the
-  // baseline.
+  // Starts a run that start_planned_run keeps waiting for a busy node, on an
+  // idle node of `early_pool`, where it may suspend another.
   StartOutcome start_early_run(NodePool& pool, const NodePool& early_pool);
   // For the run that start_run would start.
   absl::StatusOr<WorkerRange> get_next_worker_range(const NodePool& pool) const;
@@ -121,13 +120,14 @@ class ScenarioJob {
   // With a precision, only those before the first missing one.
   std::size_t count_aggregated_replications() const;
   bool is_in_window(std::uint32_t run_index) const;
+  std::vector<NodeIndex> list_usable_nodes(const NodePool& pool) const;
   // Starts a backup if the run is in progress.
   void launch_run(std::uint32_t run_index, const std::vector<NodeIndex>& nodes,
                   pb::RunSpecification specification);
   void launch_step(std::uint32_t run_index, const BaselinePlan::Step& step,
                    NodePool& pool);
   pb::RunPriority choose_priority(
-      const pb::RunSpecification& specification) const;
+      std::uint32_t run_index, const pb::RunSpecification& specification) const;
   void start_full_backup_run(std::uint32_t run_index,
                              Duration remaining_duration,
                              std::size_t worker_count, NodePool& pool);
@@ -174,8 +174,6 @@ class ScenarioJob {
   // The pending run that start_run starts.
   std::uint32_t next_run_index_ = 0;
   std::unique_ptr<RunMonitor> retained_run_;
-  // Of the differential runs.
-  StragglerDetector stragglers_;
   // By run: the suspected node of each failed attempt, and its incarnation.
   std::map<std::uint32_t, std::set<std::pair<NodeIndex, std::uint64_t>>>
       failed_workers_;

@@ -254,8 +254,7 @@ ScenarioJob::StartOutcome ScenarioQueue::start_next_run(
     return Outcome::kWaiting;
   std::optional<NodePool> foreground_pool;
   if (preemptible_count > 0) {
-    foreground_pool.emplace(
-        pool_builder_.create_preemption_pool(preemptible_count));
+    foreground_pool.emplace(pool_builder_.create_preemption_pool());
     outcome = job.start_planned_run(*foreground_pool, has_spare_nodes);
   }
   if (outcome != Outcome::kNeedsNodes) return outcome;
@@ -337,6 +336,7 @@ bool ScenarioQueue::start_scenario_runs(NodePool& pool, bool has_spare_nodes) {
       return false;
     }
   }
+  if (started_count > 0) update_baseline_demand();
   return !needs_nodes;
 }
 
@@ -348,13 +348,8 @@ bool ScenarioQueue::start_runs(DispatchStage stage, NodePool& pool) {
       update_baseline_demand();
       return start_scenario_runs(pool, /*has_spare_nodes=*/false);
     case DispatchStage::kSpare:
-      update_baseline_demand();
-      if (!pool.list_idle_nodes().empty() &&
-          !start_scenario_runs(pool, /*has_spare_nodes=*/true)) {
-        return false;
-      }
-      update_baseline_demand();
-      return true;
+      return pool.list_idle_nodes().empty() ||
+             start_scenario_runs(pool, /*has_spare_nodes=*/true);
     case DispatchStage::kBackup:
       for (auto& [id, entry] : entries_) {
         // The idle nodes accumulate for a run that waits for its reservation.

@@ -216,12 +216,18 @@ def test_idle_nodes_copy_a_baseline_in_demand(start_cluster, plant):
             for node in range(5)
         )
 
-    request = create_request(api, horizon="8h", replications=2)
+    request = create_request(api, horizon="8h", replications=2, extension="0s")
+    station = request.pop("changes")[0]["object"]
     request["at"] = run_scenario(api, **request)["request"]["at"]
     wait_until(lambda: count_nodes_with_baselines() == 2)
-    request["changes"] = [{"type": "station", "stop_for": "10m"}]
-    paths = [submit_scenario(api, **request) for _ in range(10)]
-    scenarios = [wait_for_scenario(api, path) for path in paths]
-    check_against_full_runs(api, scenarios[0])
-    assert all(x["result"] == scenarios[0]["result"] for x in scenarios)
-    assert count_nodes_with_baselines() > 2
+    # Each request then queues 16 short runs for each baseline at once.
+    values = [f"{count}m" for count in range(1, 17)]
+    request["sweep"] = {"object": station, "parameter": "stop_for", "values": values}
+    scenarios = []
+
+    def has_copy_after_request():
+        scenarios.append(run_scenario(api, **request))
+        return count_nodes_with_baselines() > 2
+
+    wait_until(has_copy_after_request)
+    check_against_full_runs(api, scenarios[-1])
