@@ -96,3 +96,22 @@ five real machines? One host's 32 cores cannot run 80 nodes under what-ifs. Two 
 
 **Question.** On one host, five nodes at 300,000 readings/s use 30% more CPU time than 7ffd00f and keep up. Why do five machines fall behind at 55% of their core? Only they have the network's and the disk's work on that core.
 And where do the 142 s of a shift change go on 80 machines, which is more cores than the host has? One short run profiles both.
+
+Five machines ran 3ad84b9a, 7ffd00f and 3ad84b9a again, for 40 s each. The lag p50/p95/p99 was 211/325/606, 216/311/466 and 274/641/1,098 ms. The profiler started at 20 s, and both epochs of the new build began there,
+so these p99 are no figures of the product. The median node used 40, 34 and 47% of its core.
+
+| One machine's profile, % of its core | 3ad84b9a | 7ffd00f |
+|---|---|---|
+| The node's main thread | 35.5 | 24.0 |
+| Its disk threads | 6.4 | 4.6 |
+| The machine's tunnel | 12.3 | 7.9 |
+
+The profile is flat, and follows the bytes: four copies are sent instead of two. On one host, the witnesses take about 19% of a node's time. That is 6% to pack tails, which now exceed their share of `memory_budget`,
+5% to apply records, 5% to send and log them, and 2% to advance checkpoints. No single function that could be changed has more than 1.5%, so nothing was changed.
+
+- **Rejected: sending to witnesses in batches.** A busy node already flushes every 8 ms, and among five nodes each pair exchanges packets anyway.
+- **Rejected: four members on five nodes.** It would halve the cost, but two stalled nodes would then stop every acknowledgement.
+
+## Takeover on 80 machines
+
+**Question.** In virtual time, a takeover lowers the p99 of 80 nodes from 324 to 275 ms. The model has been wrong about short timeouts before, because an epoch on machines takes several times as long. Which `takeover_timeout` is best there?

@@ -37,7 +37,8 @@ class CapacityWriter:
         ]
         self._client.select_next_node()
         reply = self._client.send_request("POST", "/v1/changes", {"changes": changes})
-        if reply.is_decided and reply.status not in (200, 422):
+        # A change gets 409 while a plant edit is not committed yet.
+        if reply.is_decided and reply.status not in (200, 409, 422):
             raise RuntimeError(f"POST /v1/changes: {reply.status} {reply.body!r}")
 
 
