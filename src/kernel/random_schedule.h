@@ -84,7 +84,8 @@ struct ScheduleWorkload {
 };
 
 // Runs workers on one thread, with random delays of batches, readings, GVT
-// reports and commits. Odd seeds export tentative history, and overlap waves.
+// reports and commits. Odd seeds export tentative history, overlap waves and
+// restart workers.
 class RandomSchedule {
  public:
   RandomSchedule(ScheduleWorkload workload, std::uint64_t seed,
@@ -94,6 +95,7 @@ class RandomSchedule {
         is_tentative_(seed % 2 == 1),
         sink_(workload_.initial),
         oracle_(create_oracle()),
+        options_(std::move(options)),
         worker_count_(1 + random_() % 6),
         window_(1 + random_() % workload_.max_window),
         owners_(std::make_shared<std::vector<WorkerIndex>>(
@@ -102,12 +104,13 @@ class RandomSchedule {
         links_(worker_count_ * worker_count_),
         reported_waves_(worker_count_),
         gvt_(workload_.initial.time + 1) {
-    options.records_history = true;
-    if (seed % 3 == 0) options.max_step_object_count = 2;
+    options_.records_history = true;
+    if (seed % 3 == 0) options_.max_step_object_count = 2;
     for (Snapshot& part :
          split_snapshot(workload_.initial, *owners_, worker_count_)) {
-      engines_.emplace_back(workload_.model, std::move(part), owners_,
-                            engines_.size(), options);
+      engines_.push_back(
+          std::make_unique<TimeWarpEngine>(workload_.model, std::move(part),
+                                           owners_, engines_.size(), options_));
     }
   }
 
@@ -125,8 +128,10 @@ class RandomSchedule {
     verify_history();
     TimeWarpStatistics statistics;
     for (const auto& engine : engines_) {
-      statistics.merge(engine.get_statistics());
+      statistics.merge(engine->get_statistics());
     }
+    // The counts of the replaced engines are gone.
+    if (restart_count_ > 0) return statistics;
     EXPECT_EQ(statistics.committed_count, oracle_->get_event_count());
     EXPECT_EQ(statistics.executed_count - statistics.rolled_back_count,
               oracle_->get_event_count());
@@ -140,6 +145,7 @@ class RandomSchedule {
   };
 
   static constexpr std::size_t kMaxWaveCount = 3;
+  static constexpr int kMaxRestartCount = 8;
   static constexpr int kMaxStepCount = 5'000'000;
   static constexpr int kHistorySampleCount = 60;
 
@@ -154,7 +160,7 @@ class RandomSchedule {
   Time get_final_time() const { return std::min(gvt_ - 1, workload_.end_time); }
 
   void run_random_step(WorkerIndex worker) {
-    TimeWarpEngine& engine = engines_[worker];
+    TimeWarpEngine& engine = *engines_[worker];
     switch (random_() % 8) {
       case 0:
         return add_late_reading();
@@ -162,6 +168,9 @@ class RandomSchedule {
         return report_gvt(worker);
       case 2:
         if (random_() % 50 == 0) verify_snapshot();
+        if (is_tentative_ && restart_count_ < kMaxRestartCount &&
+            random_() % 100 == 0)
+          return restart_workers(worker, random_() % worker_count_);
         if (is_tentative_) {
           engine.export_history(gvt_ + random_() % (2 * window_), sink_);
         }
@@ -184,13 +193,62 @@ class RandomSchedule {
     const auto reading =
         readings_.begin() +
         random_() % std::min<std::size_t>(readings_.size(), 20);
-    engines_[(*owners_)[workload_.model.get_reading_receiver(reading->sensor)]]
-        .add_reading(*reading);
+    engines_[get_owner(*reading)]->add_reading(*reading);
     readings_.erase(reading);
   }
 
+  WorkerIndex get_owner(const Reading& reading) const {
+    return (*owners_)[workload_.model.get_reading_receiver(reading.sensor)];
+  }
+
+  // Both continue from the final time, and the second gains objects.
+  void restart_workers(WorkerIndex first, WorkerIndex second) {
+    ++restart_count_;
+    const auto is_restarted = [&](WorkerIndex worker) {
+      return worker == first || worker == second;
+    };
+    const Time time = get_final_time();
+    std::vector<Snapshot> parts;
+    for (WorkerIndex worker = 0; worker < worker_count_; ++worker) {
+      engines_[worker]->commit_through(time, &sink_);
+      if (is_restarted(worker))
+        parts.push_back(engines_[worker]->take_snapshot());
+    }
+    auto owners = std::make_shared<std::vector<WorkerIndex>>(*owners_);
+    for (ObjectIndex object = 0; object < owners->size(); ++object) {
+      WorkerIndex& owner = (*owners)[object];
+      if (is_restarted(owner)) sink_.revoke_history(time + 1, object);
+      if (owner == first && random_() % 2 == 0) owner = second;
+    }
+    owners_ = owners;
+    parts = split_snapshot(merge_snapshots(parts), *owners_, worker_count_);
+    parts[first].reading_digest = std::exchange(parts[0].reading_digest, 0);
+    finished_wave_count_ += waves_.size();
+    waves_.clear();
+    for (WorkerIndex worker = 0; worker < worker_count_; ++worker) {
+      if (is_restarted(worker)) {
+        engines_[worker] = std::make_unique<TimeWarpEngine>(
+            workload_.model, parts[worker], owners_, worker, options_);
+      } else {
+        engines_[worker]->restart_workers(is_restarted, owners_);
+      }
+      engines_[worker]->skip_waves(finished_wave_count_);
+      reported_waves_[worker] = finished_wave_count_;
+    }
+    for (std::size_t link = 0; link < links_.size(); ++link) {
+      if (is_restarted(link / worker_count_) ||
+          is_restarted(link % worker_count_))
+        links_[link].clear();
+    }
+    for (const Reading& reading : workload_.readings) {
+      if (reading.time > time && is_restarted(get_owner(reading)) &&
+          std::ranges::count(readings_, reading) == 0)
+        engines_[get_owner(reading)]->add_reading(reading);
+    }
+  }
+
   void flush_batches(WorkerIndex worker) {
-    engines_[worker].flush_batches(
+    engines_[worker]->flush_batches(
         [&](WorkerIndex receiver, std::string batch) {
           links_[worker * worker_count_ + receiver].push_back(std::move(batch));
         });
@@ -200,7 +258,7 @@ class RandomSchedule {
     const WorkerIndex sender = random_() % worker_count_;
     auto& link = links_[sender * worker_count_ + worker];
     for (; !link.empty() && random_() % 8 != 0; link.pop_front()) {
-      engines_[worker].receive_batch(sender, link.front());
+      engines_[worker]->receive_batch(sender, link.front());
     }
   }
 
@@ -214,7 +272,7 @@ class RandomSchedule {
       waves_.push_back({limit_});
     }
     flush_batches(worker);
-    TimeWarpEngine& engine = engines_[worker];
+    TimeWarpEngine& engine = *engines_[worker];
     auto& [limit, report] = waves_[position];
     report.merge(engine.report_gvt(++reported_waves_[worker], limit));
     if (is_tentative_) report.merge({engine.get_unexported_time()});
@@ -231,9 +289,9 @@ class RandomSchedule {
     oracle_->run_until(get_final_time());
     const Snapshot expected = oracle_->take_snapshot();
     std::vector<Snapshot> parts;
-    for (TimeWarpEngine& engine : engines_) {
-      engine.commit_through(expected.time, &sink_);
-      parts.push_back(engine.take_snapshot());
+    for (const auto& engine : engines_) {
+      engine->commit_through(expected.time, &sink_);
+      parts.push_back(engine->take_snapshot());
     }
     EXPECT_EQ(compute_digest(merge_snapshots(parts)), compute_digest(expected))
         << "snapshot at time " << expected.time;
@@ -257,6 +315,7 @@ class RandomSchedule {
   const bool is_tentative_;
   HistorySink sink_;
   std::unique_ptr<SequentialEngine> oracle_;
+  TimeWarpOptions options_;
   std::size_t worker_count_;
   Duration window_;
   std::shared_ptr<const std::vector<WorkerIndex>> owners_;
@@ -264,11 +323,12 @@ class RandomSchedule {
   std::deque<Reading> readings_;
   std::vector<std::deque<std::string>> links_;
   std::vector<std::uint64_t> reported_waves_;
-  std::deque<TimeWarpEngine> engines_;
+  std::vector<std::unique_ptr<TimeWarpEngine>> engines_;
   std::uint64_t finished_wave_count_ = 0;
   std::deque<Wave> waves_;
   Time limit_ = kMinTime;
   Time gvt_;
+  int restart_count_ = 0;
 };
 
 }  // namespace twinwarp

@@ -29,6 +29,8 @@ void FaultInjector::start_injection() {
     operator_.start_supervision();
   }
   schedule_next_fault();
+  if (random_.draw_one_in(3))
+    schedule_next_stall(random_.draw_log_uniform(40, 300) * kMillisecond);
 }
 
 void FaultInjector::stop_injection() { is_injecting_ = false; }
@@ -96,6 +98,20 @@ void FaultInjector::schedule_next_fault() {
                                is_waiting_for_transition_ = true;
                                schedule_next_fault();
                              });
+}
+
+void FaultInjector::schedule_next_stall(Duration mean_interval) {
+  environment_.schedule_task(
+      random_.draw_uniform(0, 2 * mean_interval), [this, mean_interval] {
+        if (!is_injecting_) return;
+        const NodeIndex node = cluster_.draw_node();
+        const Duration duration = random_.draw_uniform(
+            0, cluster_.get_parameters().settings.failure_timeout());
+        environment_.write_trace(TraceLevel::kFaults, "node {} stalls for {}",
+                                 node, format_duration(duration));
+        environment_.schedule_task(duration, begin_pause(context_, node));
+        schedule_next_stall(mean_interval);
+      });
 }
 
 void FaultInjector::observe_message(NodeIndex sender, NodeIndex receiver,

@@ -57,6 +57,8 @@ class FaultInjector {
   };
 
   void schedule_next_fault();
+  // Noisy machines, whose short pauses count toward no limit of faults.
+  void schedule_next_stall(Duration mean_interval);
   void inject_fault(NodeIndex preferred_node);
   void end_fault(std::uint64_t id);
   void end_clock_faults();

@@ -76,13 +76,6 @@ FaultEnd begin_slow_disk(FaultContext& context, NodeIndex node) {
   return [&disk, delay] { disk.max_sync_duration -= delay; };
 }
 
-FaultEnd begin_pause(FaultContext& context, NodeIndex node) {
-  const auto process = context.cluster.get_machine(node).get_process();
-  if (process == nullptr) return do_nothing;
-  process->pause_process();
-  return [process] { process->resume_process(); };
-}
-
 FaultEnd begin_slow_node(FaultContext& context, NodeIndex node) {
   const auto process = context.cluster.get_machine(node).get_process();
   if (process == nullptr) return do_nothing;
@@ -364,6 +357,13 @@ constexpr std::array kFaultTypes = {
 }  // namespace
 
 std::span<const FaultType> get_fault_types() { return kFaultTypes; }
+
+FaultEnd begin_pause(FaultContext& context, NodeIndex node) {
+  const auto process = context.cluster.get_machine(node).get_process();
+  if (process == nullptr) return do_nothing;
+  process->pause_process();
+  return [process] { process->resume_process(); };
+}
 
 FaultEnd begin_isolation(FaultContext& context, NodeIndex node) {
   return begin_link_fault(context, select_links_of(node));

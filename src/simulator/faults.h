@@ -49,6 +49,7 @@ struct FaultType {
 
 std::span<const FaultType> get_fault_types();
 
+FaultEnd begin_pause(FaultContext& context, NodeIndex node);
 FaultEnd begin_isolation(FaultContext& context, NodeIndex node);
 FaultEnd begin_clock_step(FaultContext& context, NodeIndex node);
 FaultEnd begin_wrong_clock_source(FaultContext& context, NodeIndex node);

@@ -1,0 +1,140 @@
+#include "placement/terms.h"
+#include "scripted/cluster_fixture.h"
+
+namespace twinwarp::scripted {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::UnorderedElementsAre;
+
+constexpr NodeIndex kObserver = 13;
+// Its LP sends events to that of kForwardingReceiver.
+constexpr NodeIndex kSender = 8;
+
+class TakeoverTest : public ClusterFixture {
+ protected:
+  void SetUp() override {
+    ClusterOptions options{.node_count = 14};
+    options.settings.set_lateness(0);
+    options.settings.set_takeover_timeout(50 * kMillisecond);
+    start_cluster(options);
+    // The takeover timeout applies from the first silence on.
+    replace_primary(11);
+  }
+
+  const pb::Configuration& get_configuration() {
+    return get_cluster().get_service(kObserver).get_configuration();
+  }
+  // Suspends the primary of `lp` until it is replaced, and returns that time.
+  Duration replace_primary(LpIndex lp) {
+    ScriptedCluster& cluster = get_cluster();
+    const NodeIndex node = get_primary(get_configuration(), lp);
+    const Time start_time = cluster.get_time();
+    cluster.set_suspended(node, true);
+    EXPECT_TRUE(cluster.run_until(
+        kSecond, [&] { return get_primary(get_configuration(), lp) != node; }));
+    const Duration duration = cluster.get_time() - start_time;
+    cluster.set_suspended(node, false);
+    cluster.run_for(20 * kMillisecond);
+    return duration;
+  }
+  std::vector<NodeIndex> list_restarted_primaries() {
+    std::vector<NodeIndex> nodes;
+    for (const NodeIndex node : list_primaries(get_configuration())) {
+      if (!is_term_continued(get_configuration(), node)) nodes.push_back(node);
+    }
+    return nodes;
+  }
+  // The event is executed at once, and committed after 600 ms.
+  void send_future_event() {
+    const Reading reading{get_cluster().get_time() + 600 * kMillisecond,
+                          kSender, kForwardedSequence};
+    ASSERT_TRUE(write_batch(kObserver, {.readings = {reading}}).ok());
+    get_cluster().run_for(20 * kMillisecond);
+  }
+  std::uint64_t count_received_events() {
+    EXPECT_TRUE(wait_for_commit(kObserver, kSecond));
+    const auto future = start_future<SpeculativeState>([&](const auto& done) {
+      get_cluster().get_service(kObserver).read_speculative_state(
+          kForwardingReceiver, done);
+    });
+    const std::string state =
+        get_cluster().wait_for_result(future).value().state;
+    std::string_view bytes = get_model_bytes(state);
+    return consume_record<std::uint64_t>(bytes);
+  }
+};
+
+TEST_F(TakeoverTest, OnlyTheStandbyRestarts) {
+  const std::uint64_t term = get_term(get_configuration(), 3);
+  EXPECT_LT(replace_primary(6), 100 * kMillisecond);
+  EXPECT_THAT(list_restarted_primaries(),
+              ElementsAre(get_primary(get_configuration(), 6)));
+  EXPECT_EQ(get_term(get_configuration(), 3), term);
+  EXPECT_TRUE(write_reading(kObserver, 3, 100 * kMillisecond));
+  EXPECT_TRUE(write_reading(kObserver, 6, 100 * kMillisecond));
+  ASSERT_TRUE(wait_for_commit(kObserver, 100 * kMillisecond));
+  EXPECT_EQ(count_readings(kObserver, 3), 1);
+  EXPECT_EQ(count_readings(kObserver, 6), 1);
+}
+
+TEST_F(TakeoverTest, AnEvictionRestartsOnlyThePrimariesOfItsLogs) {
+  get_cluster().stop_nodes({7});
+  ASSERT_TRUE(get_cluster().run_until(
+      kSecond, [&] { return !is_participant(get_configuration(), 7); }));
+  EXPECT_THAT(
+      list_restarted_primaries(),
+      UnorderedElementsAre(3, 4, 5, 6, get_primary(get_configuration(), 7)));
+}
+
+TEST_F(TakeoverTest, TheEventOfAReplacedSenderCountsOnce) {
+  send_future_event();
+  replace_primary(kSender);
+  EXPECT_TRUE(is_term_continued(get_configuration(), kForwardingReceiver));
+  EXPECT_EQ(count_received_events(), 1);
+}
+
+TEST_F(TakeoverTest, AReplacedReceiverGetsTheEventAgain) {
+  send_future_event();
+  replace_primary(kForwardingReceiver);
+  EXPECT_TRUE(is_term_continued(get_configuration(), kSender));
+  EXPECT_EQ(count_received_events(), 1);
+}
+
+TEST_F(TakeoverTest, ALostEventRestartsOneEndOfItsLink) {
+  ScriptedCluster& cluster = get_cluster();
+  cluster.get_network().cut_lane(kSender, kForwardingReceiver, Lane::kLive);
+  send_future_event();
+  cluster.get_machine(kSender).port.reset_link(kForwardingReceiver);
+  cluster.get_network().heal_links();
+  send_future_event();
+  EXPECT_EQ(count_received_events(), 2);
+  EXPECT_THAT(list_restarted_primaries(), ElementsAre(kSender));
+}
+
+// The commit point stays, so only the earlier epoch's counts describe the logs.
+TEST_F(TakeoverTest, AColdStartRecoversContinuedLogsWithoutTheirPrimaries) {
+  ScriptedCluster& cluster = get_cluster();
+  ASSERT_TRUE(write_reading(kObserver, 3, 100 * kMillisecond));
+  ASSERT_TRUE(wait_for_commit(kObserver, 100 * kMillisecond));
+  const std::uint64_t epoch = get_configuration().epoch();
+  ASSERT_TRUE(write_batch(kObserver, {.source = "gateway",
+                                      .watermark = cluster.get_time()})
+                  .ok());
+  replace_primary(6);
+  ASSERT_GT(get_configuration().epoch(), epoch);
+  cluster.stop_nodes(cluster.list_nodes());
+  cluster.get_disk(3).image.clear();
+  cluster.start_nodes(cluster.list_nodes());
+  ASSERT_TRUE(wait_for_commit(kObserver));
+  EXPECT_EQ(count_readings(kObserver, 3), 1);
+}
+
+TEST_F(TakeoverTest, AChangeOfSettingsRestartsAllPrimaries) {
+  set_lateness(kSecond);
+  ASSERT_TRUE(wait_for_commit(kObserver));
+  EXPECT_EQ(get_oldest_term(get_configuration()), get_configuration().epoch());
+}
+
+}  // namespace
+}  // namespace twinwarp::scripted

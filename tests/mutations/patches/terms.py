@@ -1,0 +1,66 @@
+"""Mutations of the terms that continue through an epoch."""
+
+from mutations import Mutation
+
+MUTATIONS = [
+    Mutation(
+        "keep_events_of_restarted_peer",
+        "kernel/time_warp_restart.cc",
+        "engine.cancel_inputs(is_restarted);",
+        "if (!MUTANT) ORIGINAL",
+    ),
+    Mutation(
+        "resend_nothing_to_restarted_peer",
+        "kernel/time_warp_restart.cc",
+        "engine.resend_outputs(is_restarted);",
+        "if (!MUTANT) ORIGINAL",
+    ),
+    Mutation(
+        "keep_counts_of_restarted_peer",
+        "kernel/batch_exchange.cc",
+        "balance_ -= std::exchange(balance, 0);",
+        "if (!MUTANT) ORIGINAL",
+    ),
+    Mutation(
+        "reuse_serials_of_restarted_peer",
+        "kernel/time_warp_restart.cc",
+        "engine.highest_received_serial_ + 1",
+        "(MUTANT ? 0 : ORIGINAL)",
+    ),
+    Mutation(
+        "accept_batch_of_ended_term",
+        "twin/participant.cc",
+        "batch.link_term() != link_term",
+        "(MUTANT ? batch.link_term() > link_term : ORIGINAL)",
+    ),
+    Mutation(
+        "continue_term_with_other_members",
+        "placement/terms.cc",
+        "std::ranges::is_permutation(left, right) &&",
+        "MUTANT || ORIGINAL",
+    ),
+    Mutation(
+        "continue_term_with_lost_event",
+        "control/coordinator.cc",
+        "choose_terms(std::move(suspects));",
+        "if (MUTANT) suspects.clear(); ORIGINAL",
+    ),
+    Mutation(
+        "trust_log_of_ended_term",
+        "replication/tentative_history.cc",
+        "commit.continued_terms(primary) == synced_epoch",
+        "(MUTANT || ORIGINAL)",
+    ),
+    Mutation(
+        "distrust_log_of_continued_term",
+        "replication/tentative_history.cc",
+        "primary < commit.continued_terms_size()",
+        "!MUTANT && ORIGINAL",
+    ),
+    Mutation(
+        "fence_no_lp_of_request",
+        "replication/replica_server.cc",
+        "replicas_.record_lp_term(lp, target.epoch());",
+        "if (!MUTANT) ORIGINAL",
+    ),
+]
