@@ -9,10 +9,10 @@
 
 namespace twinwarp {
 
-void Compactor::compact_next_run() {
-  for (std::size_t count = 0; count < lps_.size() && !is_compacting_; ++count) {
-    position_ = (position_ + 1) % lps_.size();
-    if (start_run(lps_[position_])) return;
+void Compactor::compact_next_run(const std::vector<LpIndex>& lps) {
+  for (std::size_t count = 0; count < lps.size() && !is_compacting_; ++count) {
+    position_ = (position_ + 1) % lps.size();
+    if (start_run(lps[position_])) return;
   }
 }
 

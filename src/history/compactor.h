@@ -16,15 +16,11 @@ namespace twinwarp {
 class Compactor {
  public:
   // A run ends once it has `source_bytes`, or with its file.
-  Compactor(Storage& storage, SegmentStore& segments, std::vector<LpIndex> lps,
-            std::size_t source_bytes)
-      : storage_(storage),
-        segments_(segments),
-        lps_(std::move(lps)),
-        source_bytes_(source_bytes) {}
+  Compactor(Storage& storage, SegmentStore& segments, std::size_t source_bytes)
+      : storage_(storage), segments_(segments), source_bytes_(source_bytes) {}
 
-  // Reads at most one run. Does nothing while a block is in progress.
-  void compact_next_run();
+  // Reads at most one run of `lps`. Does nothing while a block is in progress.
+  void compact_next_run(const std::vector<LpIndex>& lps);
 
  private:
   // Returns whether it has read segments.
@@ -33,9 +29,8 @@ class Compactor {
 
   Storage& storage_;
   SegmentStore& segments_;
-  const std::vector<LpIndex> lps_;
   const std::size_t source_bytes_;
-  // In lps_, of the LP that was visited last.
+  // In `lps`, of the LP that was visited last.
   std::size_t position_ = 0;
   // For each LP, the estimated end of the run that was incomplete last.
   std::map<LpIndex, SegmentIndex> expected_ends_;

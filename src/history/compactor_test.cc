@@ -68,7 +68,7 @@ class CompactorTest : public DiskStorageFixture {
     compactor.reset();
     ASSERT_TRUE(reopen_storage().ok());
     segments.emplace(*storage);
-    compactor.emplace(*storage, *segments, std::vector<LpIndex>{0}, 150'000);
+    compactor.emplace(*storage, *segments, 150'000);
   }
 
   void wait_for_block() {
@@ -80,7 +80,7 @@ class CompactorTest : public DiskStorageFixture {
   void compact_all() {
     for (int count = 0; count < 20; ++count) {
       wait_for_block();
-      compactor->compact_next_run();
+      compactor->compact_next_run({0});
     }
     wait_for_block();
   }
@@ -229,7 +229,7 @@ TEST_F(CompactorTest, SegmentsThatAreReleasedMeanwhileStayErased) {
   seal_segments(40);
   ASSERT_TRUE(write_and_wait({}));
 
-  compactor->compact_next_run();
+  compactor->compact_next_run({0});
   segments->release_segments(0, 1);
   wait_for_block();
 

@@ -30,13 +30,15 @@ HistoryMaintainer::HistoryMaintainer(const NodeContext& context,
                                      const ClusterView& view,
                                      ReplicaStore& replicas,
                                      SegmentStore& segments,
-                                     SegmentLoader& loader, Scrubber& scrubber)
+                                     SegmentLoader& loader, Scrubber& scrubber,
+                                     Compactor& compactor)
     : context_(context),
       view_(view),
       replicas_(replicas),
       segments_(segments),
       loader_(loader),
       scrubber_(scrubber),
+      compactor_(compactor),
       lps_(list_replica_lps(view.configuration, context.get_index())),
       witness_lps_(list_witness_lps(view.configuration, context.get_index())) {
   std::ranges::merge(lps_, witness_lps_, std::back_inserter(member_lps_));
@@ -69,7 +71,7 @@ void HistoryMaintainer::tick(bool is_history_complete) {
   // A repair would end runs early, and readings that wait need the disk more.
   if (missing_count_ <= lost_count_ && !view_.flow &&
       loader_.has_space_for_copies())
-    compactor_.compact_next_run();
+    compactor_.compact_next_run(lps_);
   replicas_.log_idle_tail();
   update_warnings();
   if (!is_history_complete) return;

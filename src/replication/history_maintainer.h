@@ -23,7 +23,8 @@ class HistoryMaintainer {
   // view.configuration is the epoch's. Seals the tails of a former member.
   HistoryMaintainer(const NodeContext& context, const ClusterView& view,
                     ReplicaStore& replicas, SegmentStore& segments,
-                    SegmentLoader& loader, Scrubber& scrubber);
+                    SegmentLoader& loader, Scrubber& scrubber,
+                    Compactor& compactor);
 
   // `is_history_complete`: no member of this epoch lacks a segment or a tail.
   void tick(bool is_history_complete);
@@ -60,6 +61,7 @@ class HistoryMaintainer {
   SegmentStore& segments_;
   SegmentLoader& loader_;
   Scrubber& scrubber_;
+  Compactor& compactor_;
   // Of which this node is a replica, a witness, and either.
   const std::vector<LpIndex> lps_;
   const std::vector<LpIndex> witness_lps_;
@@ -91,8 +93,6 @@ class HistoryMaintainer {
   std::size_t lp_position_ = 0;
   SegmentIndex next_index_ = 0;
   std::size_t copy_count_ = 0;
-  Compactor compactor_{context_.storage, segments_, lps_,
-                       context_.block_source_bytes};
   Lifetime lifetime_;
 };
 

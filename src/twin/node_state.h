@@ -7,6 +7,7 @@
 #include "cluster/cluster_view.h"
 #include "commit/tree_relay.h"
 #include "flow/memory_account.h"
+#include "history/compactor.h"
 #include "history/scrubber.h"
 #include "history/segment_store.h"
 #include "ingest/gate_sources.h"
@@ -29,6 +30,7 @@ struct NodeState {
         scrubber(context.storage, segments, context.tasks,
                  {.min_pass_interval =
                       2 * context.get_settings().segment_duration()}),
+        compactor(context.storage, segments, context.block_source_bytes),
         replicas(context, segments),
         loader(context, view, segments),
         queries(context, view, memory, segments, replicas, loader),
@@ -42,6 +44,7 @@ struct NodeState {
   MemoryAccount memory;
   SegmentStore segments;
   Scrubber scrubber;
+  Compactor compactor;
   ReplicaStore replicas;
   SegmentLoader loader;
   QueryService queries;

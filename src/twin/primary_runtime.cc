@@ -53,7 +53,7 @@ void PrimaryRuntime::handle_wave(const pb::Directive& directive) {
   is_history_complete_ = directive.is_history_complete();
   if (!maintainer_) {
     maintainer_.emplace(context_, view, state_.replicas, state_.segments,
-                        state_.loader, state_.scrubber);
+                        state_.loader, state_.scrubber, state_.compactor);
   }
   admission_.record_commit(directive.commit_time());
   view.flow = wave.has_flow() ? std::optional(wave.flow()) : std::nullopt;
