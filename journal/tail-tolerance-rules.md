@@ -75,7 +75,7 @@ For rule 10, the primary could instead forward its logged watermarks. That break
 
 ## The models
 
-[Testing](../docs/testing.md#the-planned-protocol) has the bounds and the state counts. Each model treats the others' parts as atomic.
+[Testing](../docs/testing.md#logs-grants-and-takeovers) has the bounds and the state counts. Each model treats the others' parts as atomic.
 
 | Attempt | Result |
 |---|---|
