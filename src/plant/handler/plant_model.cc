@@ -110,6 +110,7 @@ void dispatch_message(Step& step, const Event& event, const Message& message) {
     case MessageKind::kIdleBranch:
     case MessageKind::kSinkSupply:
     case MessageKind::kSaturationProbe:
+    case MessageKind::kUnreadBody:
     case MessageKind::kGateStatus:
     case MessageKind::kUpstreamSearch:
     case MessageKind::kDownstreamSearch:

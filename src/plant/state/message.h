@@ -124,6 +124,8 @@ enum class MessageKind : std::uint8_t {
   kSinkSupply,
   // See plant/tracking/saturation.h.
   kSaturationProbe,
+  // To the next reader: the sender presumes that `part` has passed it unread.
+  kUnreadBody,
   // See plant/estimation/observations.h. The first is described in
   // plant/estimation/neighbor_queries.h.
   kSupplyQuery = 80,

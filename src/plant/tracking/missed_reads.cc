@@ -71,6 +71,43 @@ bool is_on_main_path(const Step& step, ObjectIndex holder) {
   return true;
 }
 
+// Whether the part that went to repair for the body `id` should have been
+// sighted by now. Otherwise its own body is in repair too.
+bool is_rework_overdue(const Step& step, ObjectIndex inspection,
+                       const PartId& id) {
+  const StateView state = step.get_view();
+  const auto* const record = state.find_record_by_id<OvertakenRecord>(id);
+  if (record == nullptr || !is_real_id(step.get_plant(), id)) return false;
+  const ObjectDefinitions& objects = step.get_plant().objects;
+  auto timeout_count =
+      static_cast<std::int64_t>(state.count_records<OvertakenRecord>());
+  for (ObjectIndex index = step.get_index(); index != inspection;) {
+    index = find_only_input(objects[index])->peer;
+    timeout_count += objects[index].parameters.capacity;
+  }
+  const std::int64_t age = count_sightings(step) - record->sighting_count;
+  return age > timeout_count && age < kMinAgeWithReworkExit;
+}
+
+void limit_overtaken_records(Step& step) {
+  const auto* const oldest = step.get_view().find_record<OvertakenRecord>();
+  if (count_sightings(step) - oldest->sighting_count > kMaxAge ||
+      step.get_view().count_records<OvertakenRecord>() > kMaxRecordCount) {
+    step.erase_record(oldest);
+  }
+}
+
+// Returns the next reader in the main flow, or kNoObject.
+ObjectIndex find_next_reader(const Step& step) {
+  const ObjectDefinitions& objects = step.get_plant().objects;
+  ObjectIndex index = step.get_index();
+  for (std::size_t length = 0; length < kMaxSectionLength; ++length) {
+    index = find_main_neighbor(objects, objects[index], false);
+    if (index == kNoObject || objects[index].has_body_id_sensor) return index;
+  }
+  return kNoObject;
+}
+
 // Whether the order is fixed, and `excluded` is not on the way to this reader.
 bool is_serial_section(const Step& step, ObjectIndex excluded) {
   const ObjectDefinitions& objects = step.get_plant().objects;
@@ -185,30 +222,21 @@ void record_overtaking(Step& step, PartId id, bool is_withdrawn) {
       is_order_fixed(step))
     return;
   const ObjectIndex inspection = find_rework_exit(step);
-  const bool has_left =
-      inspection != kNoObject &&
-      !is_on_main_path(step,
-                       step.get_view().copy_record<SightingRecord>().holder);
-  // Without a counter, the body may yet turn out to have passed unread.
-  if (has_left &&
-      find_closed_gate(step.get_view(), kCompletionGate) != nullptr) {
-    erase_overtaken_record(step, id);
-    return;
+  if (inspection != kNoObject) {
+    const bool has_left = !is_on_main_path(
+        step, step.get_view().copy_record<SightingRecord>().holder);
+    if (has_left || is_rework_overdue(step, inspection, id))
+      erase_overtaken_record(step, id);
+    if (has_left) return;
   }
-  const std::int64_t sighting_count = count_sightings(step);
   if (step.get_view().find_record_by_id<OvertakenRecord>(id) == nullptr) {
-    step.append_record(OvertakenRecord{id, sighting_count});
+    step.append_record(OvertakenRecord{id, count_sightings(step)});
     // The body is in repair. The next inspected part goes there, and its
     // sighting exchanges the two IDs.
-    if (inspection != kNoObject && !has_left &&
-        is_real_id(step.get_plant(), id))
+    if (inspection != kNoObject && is_real_id(step.get_plant(), id))
       request_rework(step, inspection);
   }
-  const auto* const oldest = step.get_view().find_record<OvertakenRecord>();
-  if (sighting_count - oldest->sighting_count > kMaxAge ||
-      step.get_view().count_records<OvertakenRecord>() > kMaxRecordCount) {
-    step.erase_record(oldest);
-  }
+  limit_overtaken_records(step);
 }
 
 bool erase_overtaken_record(Step& step, PartId id) {
@@ -228,8 +256,19 @@ void count_possible_duplicate(Step& step) {
   if (count < kMaxRecordCount) ++count;
 }
 
-void count_missed_read(Step& step) {
+void count_missed_read(Step& step, PartId id) {
   if (!consume_duplicate(step)) add_missed_reads(step, 1);
+  if (const ObjectIndex reader = find_next_reader(step); reader != kNoObject)
+    step.send_message(reader, 0,
+                      {.kind = MessageKind::kUnreadBody, .part = {.id = id}});
+}
+
+void expect_unread_body(Step& step, PartId id) {
+  if (find_rework_exit(step) == kNoObject) return;
+  erase_overtaken_record(step, id);
+  step.append_record(
+      OvertakenRecord{id, count_sightings(step) - kMinAgeWithReworkExit});
+  limit_overtaken_records(step);
 }
 
 void record_sighted_id(Step& step, PartId id) {

@@ -32,9 +32,12 @@ bool erase_overtaken_record(Step& step, PartId id);
 // order, the model may have that body further upstream, under another ID.
 void count_possible_duplicate(Step& step);
 
-// This reader has let an overtaken body pass as unread. While that happens more
-// often than possible duplicates explain, it withdraws no body as a duplicate.
-void count_missed_read(Step& step);
+// This reader has let the overtaken body `id` pass unread. While that happens
+// more often than possible duplicates explain, it withdraws no duplicate.
+void count_missed_read(Step& step, PartId id);
+// Handles kUnreadBody. If this reader does not sight `id` either, it has lost
+// that read before, and the body was not in repair.
+void expect_unread_body(Step& step, PartId id);
 
 // Called when a sighting of `id` has been matched; see SightedIdRecord.
 void record_sighted_id(Step& step, PartId id);

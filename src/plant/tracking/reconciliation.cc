@@ -668,7 +668,7 @@ bool match_sighting(Step& step, const SightingRecord& sighting) {
     if (is_presumed_missed(step, id)) {
       erase_overtaken_record(step, id);
       discard_passage(step, id);
-      count_missed_read(step);
+      count_missed_read(step, id);
       // Where bodies can overtake, the counts of gates are better evidence.
       if (is_order_fixed(step) ||
           step.get_object().section.supply_capacity == 0)
@@ -838,6 +838,8 @@ void handle_tracking_message(Step& step, const Event& event,
       return add_sink_supply(step, message.number);
     case MessageKind::kSaturationProbe:
       return handle_saturation_probe(step, event);
+    case MessageKind::kUnreadBody:
+      return expect_unread_body(step, message.part.id);
     case MessageKind::kReaderVacancy:
       return update_reader_vacancy(step, event.sender,
                                    event.payload.decode<VacancyMessage>());
