@@ -506,6 +506,19 @@ void skip_count(Step& step) {
   add_skipped_counts(step, 1);
 }
 
+bool has_skipped_count(const Step& step) {
+  const auto* const gate = find_closed_gate(step.get_view(), kCompletionGate);
+  return gate != nullptr && gate->get_count_difference() == 0 &&
+         gate->written_off_count < 0 &&
+         step.get_view().copy_record<WithdrawnJobsRecord>(0).count < 0;
+}
+
+void restore_skipped_count(Step& step) {
+  ++step.upsert_record<GateRecord>(kCompletionGate).written_off_count;
+  withdraw_jobs(step, 0, 1);
+  add_skipped_counts(step, -1);
+}
+
 void withdraw_forced_part(Step& step) {
   if (!is_recovering(step, kReaderGate) || !is_order_fixed(step) ||
       step.get_object().has_completion_sensor)

@@ -64,6 +64,10 @@ bool discard_estimate(Step& step);
 
 // This counter's job passes no part, because its section downstream is full.
 void skip_count(Step& step);
+// A skipped count is a guess. This counter passes its part after all if the
+// section before it overflows.
+bool has_skipped_count(const Step& step);
+void restore_skipped_count(Step& step);
 // A part without a real ID has been pushed past this reader, and not sighted.
 void withdraw_forced_part(Step& step);
 

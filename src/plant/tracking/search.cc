@@ -211,6 +211,16 @@ bool has_push_credit(Step& step, SearchRecord& search, std::size_t output) {
            check_level(search, Level::kStoppage)));
 }
 
+// Whether this oven has no slot beyond its exit for one more part. The plant
+// may not reserve such slots, so no gate is contradicted for one.
+bool lacks_exit_slot(Step& step, const SearchRecord& search) {
+  const ObjectDefinition& object = step.get_object();
+  const Core& core = step.get_core();
+  return object.reserves_exit && search.level < Level::kGate &&
+         !step.get_plant().objects[object.outputs[0].peer].has_body_id_sensor &&
+         count_credits(step, 0) <= core.part_count + core.granted_count;
+}
+
 bool has_push_slot(Step& step, SearchRecord& search) {
   if (has_free_slot(step)) return true;
   const Core& core = step.get_core();
@@ -265,6 +275,9 @@ std::optional<Outcome> evict_part(Step& step, SearchRecord& search) {
       count_contradiction(step, kCompletionGate);
       return Outcome::kFound;
     }
+    if (!is_origin(search) && !has_finished_part(step) &&
+        has_skipped_count(step) && check_level(search, Level::kSideBranch))
+      restore_skipped_count(step);
     if (!check_level(search, get_exit_level(step))) return Outcome::kNotFound;
   }
   force_job_end(step);
@@ -303,10 +316,16 @@ std::optional<Outcome> serve_push(Step& step, SearchRecord& search) {
   if (link.credit_mode == CreditMode::kComponent) {
     return serve_component_push(step, input);
   }
-  if (link.delay == 0 && step.get_input(input).granted_count > 0) {
+  if (link.delay == 0 && step.get_input(input).granted_count > 0 &&
+      !step.get_plant().objects[link.peer].reserves_exit) {
     return Outcome::kFound;
   }
   if (!check_level(search, get_entry_level(step))) return Outcome::kNotFound;
+  if (search.tried_count == 0 && lacks_exit_slot(step, search))
+    return std::nullopt;
+  if (step.get_object().reserves_exit && !search.is_inconclusive &&
+      lacks_exit_slot(step, search) && !check_level(search, Level::kGate))
+    return Outcome::kNotFound;
   if (!has_push_slot(step, search)) {
     const std::optional<Outcome> outcome = free_slot(step, search);
     if (outcome != Outcome::kFound) return outcome;
