@@ -4,6 +4,7 @@
 
 #include "plant/estimation/records.h"
 #include "plant/state/records.h"
+#include "plant/tracking/saturation.h"
 
 namespace twinwarp::plant {
 namespace {
@@ -16,7 +17,14 @@ constexpr double kPeakDecay = 1.0 / 512;
 constexpr std::uint8_t kMaxQueriedStoreCount = 16;
 
 struct NeighborQuery {
-  enum Subject : std::uint8_t { kReply, kWaitingPart, kFreeSlot, kHeadroom };
+  enum Subject : std::uint8_t {
+    kReply,
+    kWaitingPart,
+    kFreeSlot,
+    kHeadroom,
+    // The reply to kWaitingPart.
+    kNoWaitingPart
+  };
 
   MessageKind kind = MessageKind::kSupplyQuery;
   Subject subject = kReply;
@@ -98,6 +106,8 @@ void query_line_neighbors(Step& step) {
         receiver, 0,
         NeighborQuery{.subject = subject, .counter = step.get_index()});
   };
+  if (station.has_completion_sensor)
+    step.upsert_record<CounterPaceRecord>().has_supply = 1;
   send_query(station.section.supplier, NeighborQuery::kWaitingPart);
   send_query(station.pool, NeighborQuery::kHeadroom);
   for (const GateDependent& member : station.gate_dependents) {
@@ -118,12 +128,17 @@ void query_line_neighbors(Step& step) {
 
 bool handle_neighbor_query(Step& step, const Event& event) {
   const auto query = event.payload.decode<NeighborQuery>();
+  NeighborQuery reply;
   bool is_ready = false;
   switch (query.subject) {
     case NeighborQuery::kReply:
       return true;
+    case NeighborQuery::kNoWaitingPart:
+      step.upsert_record<CounterPaceRecord>().has_supply = 0;
+      return true;
     case NeighborQuery::kWaitingPart:
       is_ready = can_supply_line(step);
+      reply.subject = NeighborQuery::kNoWaitingPart;
       break;
     case NeighborQuery::kFreeSlot:
       is_ready = has_slot_for_counted_part(step);
@@ -131,7 +146,7 @@ bool handle_neighbor_query(Step& step, const Event& event) {
     case NeighborQuery::kHeadroom:
       is_ready = check_headroom(step, query);
   }
-  if (!is_ready) step.send_message(query.counter, 0, NeighborQuery{});
+  if (!is_ready) step.send_message(query.counter, 0, reply);
   return false;
 }
 

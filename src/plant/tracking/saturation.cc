@@ -113,10 +113,11 @@ std::int64_t count_guessed_parts(const Step& step,
 }
 
 // Whether the plant's section before this counter may be fuller than the
-// twin's.
+// twin's. A lane shares its section, so another may have adopted the parts.
 bool may_lack_parts(const Step& step) {
-  return !step.get_object().section.has_level_sensor &&
-         count_adopted_parts(step) > 0;
+  const Section& section = step.get_object().section;
+  return !section.has_level_sensor &&
+         (count_adopted_parts(step) > 0 || !section.is_counted);
 }
 
 // Whether this line is saturated, and busier than one with `interval_ratio`.
