@@ -20,5 +20,15 @@ slots in between, is a lower bound of the jobs. A reader that is released gets b
 **Contradicted readers.** Ten forced parts released the reader, and the jobs then followed the model: 114 for 53 sightings in seed 2239, and 538 too many
 in seed 199 after an unrelated change. Such a reader now stays reliable until it has been silent for ten of its mean intervals.
 
-**Not solved.** Seven of the 4,000 plants have 4 to 15 jobs too many (seeds 1429, 1463, 2233, 2627, 2707, 3031 and 3083). They were not traced again.
-Earlier, the reader never reported in one, and in four, surplus bodies with real IDs were presumed to have passed unread.
+**Each body counts once.** Seven of those 4,000 plants still had 4 to 15 jobs too many. We guessed that bodies which were presumed unread
+were sighted later. That was the least of three causes.
+
+| Step | Plants with a closed reader and over 3 jobs too many, in 12,000 seeds |
+|---|---|
+| A later sighting revokes the presumed job. Without this, 2 of 24,000 plants are wrong after all steps. | 11 |
+| A part whose ID the sink has just sighted is a surplus. A reader before it had matched its sighting late, and recalled the body. | 7 |
+| The counts of earlier gates arrive after `clock_tolerance`. Before, a count in the instant of its sighting proved a lost read. | 1 |
+
+**Not solved,** in 24,000 seeds. In 7001, a counter pulls bodies that were scrapped unreported past two readers, and four pass for lost reads.
+In 13202, 15575 and 18523, 4 to 98 sightings wait for their parts at the end. In 11 plants, the reader has never reported, or has been
+silent for so long that it cannot be told from a failed one.

@@ -572,6 +572,7 @@ double measure_count_interval(const Step& step, std::int64_t increase,
 void observe_count(Step& step, std::int64_t increase, bool is_continuous) {
   const bool is_blocked = !has_space(step);
   const bool is_measurable = is_continuous && !step.has_condition(kOffShift);
+  ++step.upsert_record<CounterPaceRecord>().supplied_count;
   auto& line = step.upsert_record<LineRecord>();
   CountWindow& window = line.window;
   const double interval = measure_count_interval(step, increase, line);

@@ -106,8 +106,6 @@ void query_line_neighbors(Step& step) {
         receiver, 0,
         NeighborQuery{.subject = subject, .counter = step.get_index()});
   };
-  if (station.has_completion_sensor)
-    step.upsert_record<CounterPaceRecord>().has_supply = 1;
   send_query(station.section.supplier, NeighborQuery::kWaitingPart);
   send_query(station.pool, NeighborQuery::kHeadroom);
   for (const GateDependent& member : station.gate_dependents) {
@@ -134,7 +132,7 @@ bool handle_neighbor_query(Step& step, const Event& event) {
     case NeighborQuery::kReply:
       return true;
     case NeighborQuery::kNoWaitingPart:
-      step.upsert_record<CounterPaceRecord>().has_supply = 0;
+      step.upsert_record<CounterPaceRecord>().supplied_count = 0;
       return true;
     case NeighborQuery::kWaitingPart:
       is_ready = can_supply_line(step);

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <map>
+#include <random>
 
 #include "plant/tracking/test_line.h"
 
@@ -56,7 +57,8 @@ TEST(ReaderSectionTest, StarvedSectionHasNoEstimate) {
   EXPECT_EQ(twin.get_state("a")["estimates"]["cycle_time"], nullptr);
 }
 
-// The model expects 2% of repaints, and every 8th body returns once.
+// The model expects 2% of repaints, and 20% of the inspections fail. So the
+// part that the twin sends to repair for a body is often repainted itself.
 TEST(ReaderSectionTest, OvertakenBodiesGiveTheRepaints) {
   constexpr std::string_view kLoop = R"(
       {"name":"in","type":"source","next":"bank"},
@@ -66,33 +68,45 @@ TEST(ReaderSectionTest, OvertakenBodiesGiveTheRepaints) {
        "rework_rate":0.02,"rework":"return","next":"store"},
       {"name":"return","type":"conveyor","capacity":30,"travel_time":"1100s",
        "next":"bank"},
-      {"name":"store","type":"buffer","capacity":60,"next":"exit"},
+      {"name":"store","type":"buffer","capacity":8,"next":"exit"},
       {"name":"exit","type":"station","cycle_time":"40s","next":"out"},
       {"name":"out","type":"sink"})";
-  TestPlant twin(add_readers(kLoop, {"in", "booth", "exit"}));
-  std::map<int, int> returning_bodies;
-  int body_count = 0;
-  int job_count = 0;
-  for (int minute = 1; minute < 24 * 60; ++minute) {
-    const Duration time = minute * kMinute;
-    const bool is_new = !returning_bodies.contains(minute);
-    const int body = is_new ? ++body_count : returning_bodies[minute];
-    const std::string id = fmt::format("VIN{}", body);
-    if (is_new) twin.add_reading(time - kSecond, "in.body_id", id);
-    twin.add_reading(time, "booth.body_id", id);
-    if (is_new && body % 8 == 0) {
-      returning_bodies[minute + 22] = body;
-    } else {
+  constexpr int kInspectionCount = 24 * 60 - 1;
+  for (const bool has_counter : {false, true}) {
+    SCOPED_TRACE(fmt::format("has_counter={}", has_counter));
+    Json file = Json::parse(add_readers(kLoop, {"in", "booth", "exit"}));
+    if (has_counter)
+      file["sensors"].push_back(create_sensor("exit", "counter"));
+    TestPlant twin(file.dump());
+    if (has_counter) twin.add_reading(1, "exit.counter", 0);
+    std::mt19937_64 random(1);
+    std::map<int, int> returning_bodies;
+    int body_count = 0;
+    int job_count = 0;
+    for (int minute = 1; minute <= kInspectionCount; ++minute) {
+      const Duration time = minute * kMinute;
+      const bool is_new = !returning_bodies.contains(minute);
+      const int body = is_new ? ++body_count : returning_bodies[minute];
+      const std::string id = fmt::format("VIN{}", body);
+      if (is_new) twin.add_reading(time - kSecond, "in.body_id", id);
+      twin.add_reading(time, "booth.body_id", id);
+      if (random() % 5 == 0) {
+        returning_bodies[minute + 22] = body;
+        continue;
+      }
       twin.add_reading(time + 61 * kSecond, "exit.body_id", id);
       ++job_count;
+      if (has_counter)
+        twin.add_reading(time + 101 * kSecond, "exit.counter", job_count);
     }
+    twin.run_until(kDay + kMinute);
+    EXPECT_EQ(twin.get_totals().shipped, job_count);
+    EXPECT_EQ(twin.get_totals().withdrawn, 0);
+    EXPECT_LE(twin.count_held("store"), 2);
+    EXPECT_NEAR(
+        twin.get_state("check")["estimates"]["rework_rate"]["estimated"],
+        1 - static_cast<double>(job_count) / kInspectionCount, 0.01);
   }
-  twin.run_until(kDay + kMinute);
-  EXPECT_EQ(twin.get_totals().shipped, job_count);
-  EXPECT_EQ(twin.get_totals().withdrawn, 0);
-  EXPECT_LE(twin.count_held("store"), 1);
-  EXPECT_NEAR(twin.get_state("check")["estimates"]["rework_rate"]["estimated"],
-              1.0 / 9, 0.005);
 }
 
 }  // namespace

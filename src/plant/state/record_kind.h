@@ -111,6 +111,7 @@ enum class RecordKind : std::uint16_t {
   kLevelCorrection = 123,
   kBurst = 124,
   kSightingPage = 125,
+  kUnreadJob = 126,
   kTransferTime = 131,
   kExitCapacity = 140,
   kWithheldCredits = 141,

@@ -196,8 +196,8 @@ bool may_hide_initial_queue(const Step& step) {
   if (!can_adopt_parts(step, kCompletionGate) || section.split != kNoObject)
     return false;
   const StateView state = step.get_view();
-  // The line is only late, and the section lacks no part.
-  if (state.copy_record<CounterPaceRecord>().has_supply != 0) return false;
+  // Parts waited at the previous count, so the line is only late.
+  if (state.copy_record<CounterPaceRecord>().supplied_count > 1) return false;
   const auto adopted_count = static_cast<std::int64_t>(
       state.copy_record<TotalsRecord>().adopted_units);
   // In overtime, the stations of the section move parts only on evidence.

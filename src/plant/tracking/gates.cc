@@ -370,6 +370,7 @@ bool apply_sighting(Step& step, const SensorDefinition& sensor,
   gate.last_id = id.value_or(PartId{});
   if (!id || (id == kFailedReadId && is_first) || !add_sighting(step, *id))
     return false;
+  revoke_unread_job(step, *id);
   if (is_first) {
     const Duration clock = step.get_core().work_clock;
     step.upsert_record<OutageRecord>(kReaderGate).first_clock = clock;
@@ -712,6 +713,7 @@ void erase_removed_gates(Step& step) {
     if (kind == kReaderGate) {
       erase_sightings(step);
       step.erase_all_records<SinkOutputRecord>();
+      step.erase_all_records<UnreadJobRecord>();
     } else {
       step.erase_all_records<CounterLagRecord>();
       step.erase_all_records<CounterPaceRecord>();
@@ -745,6 +747,7 @@ void end_tracking(Step& step) {
   erase_split_records(step);
   step.erase_all_records<RecallRecord>();
   step.erase_all_records<SinkOutputRecord>();
+  step.erase_all_records<UnreadJobRecord>();
   step.erase_all_records<CounterPaceRecord>();
   step.erase_all_records<OutageRecord>();
   step.erase_all_records<GateRecord>();

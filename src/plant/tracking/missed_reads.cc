@@ -272,7 +272,9 @@ void expect_unread_body(Step& step, PartId id) {
 }
 
 void record_sighted_id(Step& step, PartId id) {
-  if (!step.get_object().section.is_sampled_by_split) return;
+  if (!step.get_object().section.is_sampled_by_split &&
+      !step.has_type(ObjectType::kSink))
+    return;
   step.append_record(SightedIdRecord{id});
   if (step.get_view().count_records<SightedIdRecord>() > kMaxSightedIdCount)
     step.erase_record(step.get_view().find_record<SightedIdRecord>());
@@ -283,10 +285,10 @@ bool is_surplus_part(const Step& step, const PartId& id) {
   if (!is_real_id(step.get_plant(), state.copy_record<SightingRecord>().id)) {
     return false;
   }
-  // If it was in repair after all, its next sighting recalls it.
-  if (step.get_object().section.is_rework_sampled &&
-      (state.get_slot(state.get_core().part_count - 1).part.is_reworked ||
-       state.find_record_by_id<SightedIdRecord>(id) != nullptr)) {
+  // If it returns after all, its next sighting recalls it.
+  if ((step.get_object().section.is_rework_sampled &&
+       state.get_slot(state.get_core().part_count - 1).part.is_reworked) ||
+      state.find_record_by_id<SightedIdRecord>(id) != nullptr) {
     return true;
   }
   const auto* const record = state.find_record_by_id<OvertakenRecord>(id);

@@ -310,10 +310,22 @@ TEST(TrackingPropertyTest, FaultlessReaderOfTheSinkGivesTheTrueOutput) {
   }
 }
 
-// Known issue: A sink's faultless reader can count a few jobs too many.
+// The twin has a body that the sink has sighted, or sights later. In the last
+// three plants, a gate reports a part in the instant of its sighting.
 TEST(TrackingPropertyTest, SurplusBodiesAreNotLostReadsOfTheSink) {
-  PropertyRun run(3083, /*is_faultless=*/true);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(run.compute_output_error(), 3), "");
+  for (const std::uint64_t seed : {3083, 2627, 6499, 1429, 1463, 3031}) {
+    PropertyRun run(seed, /*is_faultless=*/true);
+    EXPECT_LE(std::abs(run.compute_output_error()), 3) << "seed=" << seed;
+  }
+}
+
+// Known issue: A sink's faultless reader can disagree with its jobs.
+TEST(TrackingPropertyTest, SinkWithAReaderIgnoresScrapAndMissingParts) {
+  for (const std::uint64_t seed : {7001, 15575}) {
+    PropertyRun run(seed, /*is_faultless=*/true);
+    EXPECT_NONFATAL_FAILURE(EXPECT_LE(std::abs(run.compute_output_error()), 3),
+                            "");
+  }
 }
 
 // In these plants, the sink often has to repeat a lookup, a claim or a search.

@@ -672,7 +672,7 @@ bool match_sighting(Step& step, const SightingRecord& sighting) {
       // Where bodies can overtake, the counts of gates are better evidence.
       if (is_order_fixed(step) ||
           step.get_object().section.supply_capacity == 0)
-        count_unread_job(step);
+        count_unread_job(step, id);
       return true;
     }
     return identify_part(step, sighting, *position);

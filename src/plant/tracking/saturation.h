@@ -44,8 +44,8 @@ struct CounterPaceRecord {
   std::uint32_t probe_count = 0;
   std::uint32_t first_waiting_count = 0;
   std::uint32_t min_waiting_count = 0;
-  // Whether a part waited before the twin's line at the last count.
-  std::uint32_t has_supply = 0;
+  // The counts since the last one at which no part waited before the line.
+  std::uint32_t supplied_count = 0;
   // The parts that have been moved into this section, minus those moved out.
   std::int64_t net_held_count = 0;
   ProbeReplies replies;

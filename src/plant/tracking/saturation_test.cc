@@ -51,5 +51,23 @@ TEST(SaturationTest, GrowingQueueStaysAndItsLineIsEstimated) {
   EXPECT_EQ(find_cycle_estimate(*twin), "1m15s");
 }
 
+// `seal` adopts a part at the start, and then stops until 30 parts wait. Its
+// line's sampled job times often make the next part late.
+TEST(SaturationTest, LateLineAdoptsNoPartsWhileAQueueWaits) {
+  Json clean = create_station("clean", kMinute);
+  clean["cycle_time"] = "uniform 10s 100s";
+  TestPlant twin(format_series(
+      {create_station("weld", kMinute), create_buffer("store", 100), clean,
+       create_station("seal", kMinute)},
+      {create_sensor("weld", "counter"), create_sensor("seal", "counter")}));
+  add_counter_samples(twin, "weld.counter", {kMinute, kMinute}, kDay);
+  for (int job = 0; job < 1400; ++job) {
+    twin.add_reading((job + (job < 300 ? 0 : 30)) * kMinute + kSecond,
+                     "seal.counter", job);
+  }
+  const auto queue_length = twin.run_until(kShift).count_held("store");
+  EXPECT_NEAR(twin.run_until(23 * kHour).count_held("store"), queue_length, 2);
+}
+
 }  // namespace
 }  // namespace twinwarp::plant

@@ -113,10 +113,6 @@ bool exceeds_limit(Step& step, const SearchRecord& search) {
         is_real_id(step.get_plant(), id) && !is_sampled_repair)
       return true;
   }
-  // The queue behind this inspection may consist of parts that are in repair.
-  if (search.requester_link >= step.get_object().count_regular_outputs() &&
-      !step.get_output(0).has_usable_credit())
-    return false;
   const PullLimit limit = compute_remaining_limit(step, search);
   return limit.is_limited != 0 && limit.max_skipped_time < 0;
 }

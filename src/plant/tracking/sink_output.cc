@@ -11,6 +11,8 @@
 namespace twinwarp::plant {
 namespace {
 
+constexpr std::size_t kMaxUnreadJobCount = 32;
+
 // Returns the total of jobs once the parts in this sink have left.
 std::int64_t count_modeled_shipments(const StateView& state) {
   return static_cast<std::int64_t>(
@@ -44,7 +46,8 @@ bool is_reader_reliable(const Step& step, const GateRecord& gate) {
 void report_sink_supply(Step& step, std::int64_t count) {
   const ObjectIndex sink = step.get_object().section.supplied_sink;
   if (sink == kNoObject || count <= 0) return;
-  step.send_message(sink, 0,
+  // By then, the sink has the sightings up to the time of this report.
+  step.send_message(sink, step.get_plant().clock_tolerance + 1,
                     {.kind = MessageKind::kSinkSupply,
                      .number = static_cast<std::uint32_t>(count)});
 }
@@ -63,9 +66,24 @@ void begin_sink_output(Step& step, std::size_t passage_count) {
       .job_count = count, .supplied_count = count, .is_active = 1});
 }
 
-void count_unread_job(Step& step) {
-  if (const auto* output = step.get_view().find_record<SinkOutputRecord>())
-    ++step.modify_record(output).job_count;
+void count_unread_job(Step& step, PartId id) {
+  const StateView state = step.get_view();
+  const auto* const output = state.find_record<SinkOutputRecord>();
+  if (output == nullptr ||
+      state.find_record_by_id<UnreadJobRecord>(id) != nullptr)
+    return;
+  ++step.modify_record(output).job_count;
+  if (state.count_records<UnreadJobRecord>() == kMaxUnreadJobCount)
+    step.erase_record(state.find_record<UnreadJobRecord>());
+  step.append_record(UnreadJobRecord{id});
+}
+
+void revoke_unread_job(Step& step, PartId id) {
+  const auto* const record =
+      step.get_view().find_record_by_id<UnreadJobRecord>(id);
+  if (record == nullptr) return;
+  step.erase_record(record);
+  --step.upsert_record<SinkOutputRecord>().job_count;
 }
 
 void settle_sink_output(Step& step) {
@@ -74,9 +92,9 @@ void settle_sink_output(Step& step) {
   if (gate == nullptr) return;
   const std::int64_t modeled_count = count_modeled_shipments(state);
   SinkOutputRecord output = get_sink_output(state);
-  const std::int64_t sighting_count =
-      gate->sensor_count -
+  const auto waiting_count =
       static_cast<std::int64_t>(state.count_records<SightingRecord>());
+  const std::int64_t sighting_count = gate->sensor_count - waiting_count;
   const std::int64_t increase =
       sighting_count - std::exchange(output.sighting_count, sighting_count);
   const bool is_reliable = is_reader_reliable(step, *gate);
@@ -84,9 +102,9 @@ void settle_sink_output(Step& step) {
     output.job_count = std::max(
         output.job_count + increase,
         // A change may have raised a capacity, so the model must agree.
-        std::min(
-            output.supplied_count - step.get_object().section.supply_capacity,
-            modeled_count - output.correction_count));
+        std::min(output.supplied_count -
+                     step.get_object().section.supply_capacity - waiting_count,
+                 modeled_count - output.correction_count));
     output.unsighted_count =
         increase > 0
             ? 0
@@ -107,8 +125,7 @@ void settle_sink_output(Step& step) {
   // more.
   const std::int64_t total_count = std::clamp(
       modeled_count - output.correction_count, output.job_count,
-      output.job_count +
-          (output.is_active != 0 ? gate->sensor_count - sighting_count : 0));
+      output.job_count + (output.is_active != 0 ? waiting_count : 0));
   output.correction_count += total_count - modeled_count;
   step.upsert_record<SinkOutputRecord>() = output;
   if (total_count != modeled_count)

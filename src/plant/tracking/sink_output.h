@@ -14,8 +14,10 @@ void add_sink_supply(Step& step, std::int64_t count);
 // Called at a reader's first reading, after `passage_count` parts. Unless that
 // many would have released its gate, they count as unsighted.
 void begin_sink_output(Step& step, std::size_t passage_count);
-// The ID sequence shows that a body has passed this reader unread.
-void count_unread_job(Step& step);
+// The ID sequence suggests that the body `id` has passed this reader unread.
+void count_unread_job(Step& step, PartId id);
+// This reader has sighted `id`, which so has not passed it before.
+void revoke_unread_job(Step& step, PartId id);
 // Withdraws or adds shipments until their total equals the evidence. Requires:
 // the object is a sink of a live plant.
 void settle_sink_output(Step& step);

@@ -173,6 +173,13 @@ struct SinkOutputRecord {
   std::uint64_t is_active = 0;
 };
 
+// On that sink: one of the latest bodies that count as jobs without a sighting.
+struct UnreadJobRecord {
+  static constexpr RecordKind kKind = RecordKind::kUnreadJob;
+
+  PartId id;
+};
+
 // The key of a GateRecord.
 enum GateKind : std::uint32_t {
   // A counter or a completion bit. A part passes when its job ends.
@@ -375,7 +382,7 @@ struct OvertakenRecord {
   std::int64_t sighting_count = 0;
 };
 
-// With Section::is_sampled_by_split: one of this reader's latest IDs.
+// On a sink, or with Section::is_sampled_by_split: one of its latest IDs.
 struct SightedIdRecord {
   static constexpr RecordKind kKind = RecordKind::kSightedId;
 

@@ -125,8 +125,6 @@ def test_backtest_of_a_plant_with_a_repaint_loop_meets_the_targets(sensors):
     assert forecast_accuracy.compute_coverage(runs) >= 53
 
 
-# Known issue: Sparse sensors bias the contents and the forecast.
-@pytest.mark.xfail(raises=AssertionError, strict=True)
 def test_queue_stays_before_counted_lanes():
     sensors = "readers+line-counters"
     arguments = ["--replications=1", "--shifts=4", "--sensors", sensors]
