@@ -11,6 +11,7 @@ namespace twinwarp {
 
 std::uint64_t ReplicaStore::begin_copy(LpIndex lp) {
   cancel_copy(lp);
+  add_known_lp(lp);
   copies_[lp];
   if (std::optional<Replica>& replica = replicas_[lp]) {
     replica->role = LogRole::kNone;

@@ -27,9 +27,10 @@ void ReplicaStore::free_in_steps(std::vector<ReadingChunk> chunks) {
 }
 
 bool ReplicaStore::has_span_through(Time time) const {
-  return std::ranges::any_of(replicas_, [this, time](const auto& replica) {
+  return std::ranges::any_of(known_lps_, [this, time](LpIndex lp) {
+    const std::optional<Replica>& replica = replicas_[lp];
     return replica && replica->has_id &&
-           replica->has_records(get_lp_term(replica->id.lp), 0) &&
+           replica->has_records(get_lp_term(lp), 0) &&
            !replica->spans.empty() &&
            replica->spans.front().end_time() <=
                (replica->role == LogRole::kPrimary ? time
@@ -39,9 +40,9 @@ bool ReplicaStore::has_span_through(Time time) const {
 
 std::size_t ReplicaStore::get_span_bytes() const {
   std::size_t bytes = 0;
-  for (const std::optional<Replica>& replica : replicas_) {
-    if (!replica) continue;
-    for (const pb::Span& span : replica->spans) bytes += span.ByteSizeLong();
+  for (const LpIndex lp : known_lps_) {
+    if (!replicas_[lp]) continue;
+    for (const pb::Span& span : replicas_[lp]->spans) bytes += span.ByteSizeLong();
   }
   return bytes;
 }
@@ -159,7 +160,7 @@ void ReplicaStore::log_idle_tail() {
   constexpr std::size_t kMinRetainedBytes = 128 << 10;
   const Time idle_time =
       context_.get_running_time() - context_.get_settings().segment_duration();
-  for (LpIndex lp = 0; lp < replicas_.size(); ++lp) {
+  for (const LpIndex lp : known_lps_) {
     const std::optional<Replica>& replica = replicas_[lp];
     if (replica && replica->write_time < idle_time && !copies_.contains(lp) &&
         log_offset_ - replica->base_offset >=

@@ -173,14 +173,20 @@ void ReplicaStore::start_log(LpIndex lp, Time commit_time, std::string tail) {
 std::size_t ReplicaStore::limit_memory() {
   tail_memory_.pack_excess(
       reading_count_, get_commit_time(),
-      [this](std::size_t index) { return index >= replicas_.size(); });
+      [](std::size_t index) { return index % 2 == 1; });
   return tail_memory_.get_used_bytes(reading_count_);
 }
 
+void ReplicaStore::add_known_lp(LpIndex lp) {
+  if (replicas_[lp] || std::ranges::count(known_lps_, lp) > 0) return;
+  known_lps_.push_back(lp);
+  tail_memory_.set_tail_count(2 * known_lps_.size());
+}
+
 Segment* ReplicaStore::find_tail(std::size_t index) {
-  if (index < replicas_.size())
-    return replicas_[index] ? &replicas_[index]->tail : nullptr;
-  const auto copy = copies_.find(index - replicas_.size());
+  const LpIndex lp = known_lps_[index / 2];
+  if (index % 2 == 0) return replicas_[lp] ? &replicas_[lp]->tail : nullptr;
+  const auto copy = copies_.find(lp);
   return copy == copies_.end() ? nullptr : &copy->second.tail;
 }
 
@@ -329,6 +335,7 @@ void ReplicaStore::apply_append(const pb::Append& append) {
 }
 
 void ReplicaStore::apply_reset(const pb::Reset& reset) {
+  add_known_lp(reset.lp());
   std::optional<Replica>& replica = replicas_[reset.lp()];
   if (!reset.tail().empty()) {
     absl::StatusOr<Segment> tail =
@@ -455,8 +462,8 @@ void ReplicaStore::truncate_log(WriteBatch& batch) {
   next_truncation_time_ =
       now + context_.get_settings().segment_duration() / kTruncationsPerSegment;
   std::uint64_t needed = sequence_;
-  for (const std::optional<Replica>& replica : replicas_) {
-    if (replica) needed = std::min(needed, replica->base_sequence);
+  for (const LpIndex lp : known_lps_) {
+    if (replicas_[lp]) needed = std::min(needed, replicas_[lp]->base_sequence);
   }
   for (const auto& [lp, copy] : copies_) {
     if (copy.has_pages) needed = std::min(needed, copy.base_sequence);

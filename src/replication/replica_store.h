@@ -218,7 +218,9 @@ class ReplicaStore {
   void assign_missing_id(LpIndex lp);
   // Returns null unless `append` is the next record of a replica of `lp`.
   Replica* find_append_target(const pb::Append& append, LpIndex lp);
-  // Indexes after those of the LPs are for their copies.
+  // Must precede the creation of a replica or a copy of `lp`.
+  void add_known_lp(LpIndex lp);
+  // Each of known_lps_ has two indexes: for its replica, and for its copy.
   Segment* find_tail(std::size_t index);
   // Returns the erased replica.
   std::optional<Replica> erase_replica(LpIndex lp);
@@ -243,6 +245,8 @@ class ReplicaStore {
   SegmentStore& segments_;
   // Indexed by LP.
   std::vector<std::optional<Replica>> replicas_;
+  // The few LPs that have had a replica or a copy here, for periodic scans.
+  std::vector<LpIndex> known_lps_;
   // The results of find_append_target for the LPs of the current record.
   std::vector<Replica*> append_targets_{replicas_.size()};
   std::vector<std::uint64_t> lp_terms_ =
@@ -253,7 +257,7 @@ class ReplicaStore {
   std::size_t reading_count_ = 0;
   std::uint64_t reset_count_ = 0;
   ReadingSet rate_changes_;
-  TailMemory tail_memory_{context_, 2 * replicas_.size(),
+  TailMemory tail_memory_{context_,
                           std::bind_front(&ReplicaStore::find_tail, this)};
   // Every replica of this version or an earlier one has an id.
   VersionIndex identified_version_ = 0;

@@ -148,14 +148,18 @@ void SegmentLoader::copy_segments_from(PeerRoute route, SegmentId first,
 }
 
 bool SegmentLoader::has_space_for_copies() const {
-  const bool is_substituting = std::ranges::any_of(
+  const DiskSpace space = context_.storage.get_space();
+  const auto has_reserve = [&, this](bool is_substituting) {
+    return space.free_bytes >=
+           get_repair_reserve_bytes(space, is_substituting) + unsynced_bytes_;
+  };
+  // The scan of all LPs rarely matters.
+  if (has_reserve(true) == has_reserve(false)) return has_reserve(true);
+  return has_reserve(std::ranges::any_of(
       view_.configuration.lps(), [this](const pb::LpPlacement& placement) {
         return find_member(view_.configuration, placement.home())->state() !=
                pb::Member::ACTIVE;
-      });
-  const DiskSpace space = context_.storage.get_space();
-  return space.free_bytes >=
-         get_repair_reserve_bytes(space, is_substituting) + unsynced_bytes_;
+      }));
 }
 
 pb::SegmentReply SegmentLoader::read_segments(

@@ -34,8 +34,8 @@ void TailMemory::limit_caches() {
   const std::size_t fill_count = ReadingChunk::get_cache_fill_count();
   if (fill_count - dropped_fill_count_ < kMaxCachedReadingCount) return;
   dropped_fill_count_ = fill_count;
-  for (LpIndex lp = 0; lp < sizes_.size(); ++lp) {
-    if (Segment* tail = find_tail_(lp)) tail->readings.drop_caches();
+  for (std::size_t index = 0; index < sizes_.size(); ++index) {
+    if (Segment* tail = find_tail_(index)) tail->readings.drop_caches();
   }
 }
 
@@ -62,7 +62,7 @@ Storage* TailMemory::find_spill_storage() const {
 }
 
 void TailMemory::pack_excess(std::size_t reading_count, Time commit_time,
-                             absl::FunctionRef<bool(LpIndex)> is_being_copied) {
+                             absl::FunctionRef<bool(std::size_t)> is_being_copied) {
   limit_caches();
   // Packing costs CPU time, so only the excess is packed. Once most readings
   // are packed in the end, a lower limit adds little to the cost.
@@ -104,10 +104,10 @@ void TailMemory::pack_excess(std::size_t reading_count, Time commit_time,
   for (std::size_t step = 0;
        step < sizes_.size() && visited_count < kMaxLpsPerStep; ++step) {
     TailSize size;
-    if (Segment* const tail = find_tail_(next_lp_)) {
+    if (Segment* const tail = find_tail_(next_index_)) {
       ++visited_count;
       const auto packed = tail->readings.pack_through(
-          packs_uncommitted || is_being_copied(next_lp_) ? kMaxTime
+          packs_uncommitted || is_being_copied(next_index_) ? kMaxTime
                                                          : commit_time,
           chunk_allowance, storage);
       tail->changes.pack_through(commit_time, min_chunk_bytes, weight_allowance,
@@ -118,13 +118,13 @@ void TailMemory::pack_excess(std::size_t reading_count, Time commit_time,
           packed.reading_count, packed.byte_count,
           tail->changes.get_memory_bytes() + tail->events.get_memory_bytes()};
     }
-    const auto previous = std::exchange(sizes_[next_lp_], size);
+    const auto previous = std::exchange(sizes_[next_index_], size);
     total_size_.packed_reading_count +=
         size.packed_reading_count - previous.packed_reading_count;
     total_size_.packed_bytes += size.packed_bytes - previous.packed_bytes;
     total_size_.history_bytes += size.history_bytes - previous.history_bytes;
     if (is_large && chunk_allowance == 0) break;
-    next_lp_ = (next_lp_ + 1) % sizes_.size();
+    next_index_ = (next_index_ + 1) % sizes_.size();
   }
 }
 

@@ -15,17 +15,18 @@ namespace twinwarp {
 // spilled to disk. See journal/tail-memory.md.
 class TailMemory {
  public:
-  // `find_tail` takes an index below `tail_count`, and may return null.
-  TailMemory(const NodeContext& context, std::size_t tail_count,
-             std::function<Segment*(LpIndex)> find_tail)
-      : context_(context),
-        find_tail_(std::move(find_tail)),
-        sizes_(tail_count) {}
+  // `find_tail` takes an index below the tail count, and may return null.
+  TailMemory(const NodeContext& context,
+             std::function<Segment*(std::size_t)> find_tail)
+      : context_(context), find_tail_(std::move(find_tail)) {}
+
+  // Requires: `count` is at least the previous one.
+  void set_tail_count(std::size_t count) { sizes_.resize(count); }
 
   // Does one short step. The tails have `reading_count` readings. A tail that
   // is being copied to this node gets no live readings, so all may be packed.
   void pack_excess(std::size_t reading_count, Time commit_time,
-                   absl::FunctionRef<bool(LpIndex)> is_being_copied);
+                   absl::FunctionRef<bool(std::size_t)> is_being_copied);
   // Returns null if the disk lacks the space.
   Storage* find_spill_storage() const;
   // Changes and events count up to the tails' share of the budget, above which
@@ -53,15 +54,15 @@ class TailMemory {
   std::size_t get_total_bytes(std::size_t reading_count) const;
 
   const NodeContext& context_;
-  const std::function<Segment*(LpIndex)> find_tail_;
-  // Of each LP at its last visit, and their sum.
+  const std::function<Segment*(std::size_t)> find_tail_;
+  // Of each tail at its last visit, and their sum.
   std::vector<TailSize> sizes_;
   TailSize total_size_;
   bool has_heap_pressure_ = false;
   // The running time until which packing assumes heap pressure.
   Time pressure_end_time_ = kMinTime;
   std::size_t dropped_fill_count_ = 0;
-  LpIndex next_lp_ = 0;
+  std::size_t next_index_ = 0;
 };
 
 }  // namespace twinwarp
