@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cstdint>
-#include <map>
 #include <set>
 #include <vector>
 
@@ -16,7 +15,8 @@ namespace twinwarp {
 class GrantTable {
  public:
   explicit GrantTable(const std::set<NodeIndex>& primaries) {
-    for (const NodeIndex primary : primaries) grants_[primary];
+    for (const NodeIndex primary : primaries)
+      grants_.emplace_back().set_primary(primary);
     void_grants(0);
   }
 
@@ -24,14 +24,17 @@ class GrantTable {
   void record_grant(const pb::Grant& grant) {
     if (grant.wave() < first_wave_) return;
     // A revocation may overtake the grant it revokes.
-    pb::Grant& newest = grants_.at(grant.primary());
+    pb::Grant& newest =
+        grants_.at(std::ranges::lower_bound(grants_, grant.primary(), {},
+                                            &pb::Grant::primary) -
+                   grants_.begin());
     if (grant.sequence() > newest.sequence()) newest = grant;
   }
 
   // Discards the grants that are issued before `wave` reaches their primaries.
   void void_grants(std::uint64_t wave) {
     first_wave_ = wave;
-    for (auto& [primary, grant] : grants_) {
+    for (pb::Grant& grant : grants_) {
       grant.set_time(kMinTime);
       grant.set_expected_time(kMinTime);
     }
@@ -46,9 +49,9 @@ class GrantTable {
 
   // Indexed by node. Requires: get_granted_time() is not kMinTime.
   std::vector<std::uint64_t> list_batch_counts() const {
-    std::vector<std::uint64_t> counts(grants_.rbegin()->first + 1);
-    for (const auto& [primary, grant] : grants_) {
-      counts[primary] = grant.batch_count();
+    std::vector<std::uint64_t> counts(grants_.back().primary() + 1);
+    for (const pb::Grant& grant : grants_) {
+      counts[grant.primary()] = grant.batch_count();
     }
     return counts;
   }
@@ -56,14 +59,15 @@ class GrantTable {
  private:
   Time get_minimum(Time (pb::Grant::*get_time)() const) const {
     Time minimum = kMaxTime;
-    for (const auto& [primary, grant] : grants_) {
+    for (const pb::Grant& grant : grants_) {
       minimum = std::min(minimum, (grant.*get_time)());
     }
     return minimum;
   }
 
   std::uint64_t first_wave_ = 0;
-  std::map<NodeIndex, pb::Grant> grants_;
+  // Ordered by primary. Contiguous, because each batch of updates scans it.
+  std::vector<pb::Grant> grants_;
 };
 
 }  // namespace twinwarp

@@ -33,6 +33,10 @@ constexpr int kPrimaryReturnFactor = 50;
 constexpr Duration kSupervisionInterval = 20 * kMillisecond;
 // If a wave waits for more, the cause is common, and probes would add to it.
 constexpr std::size_t kMaxProbedPrimaryCount = 6;
+// The checks visit all nodes and LPs, so their intervals grow with the nodes,
+// and their cost for each second does not. See journal/voter-load.md.
+constexpr Duration kSupervisionIntervalPerNode = 100 * kMicrosecond;
+constexpr Duration kUrgentCheckIntervalPerNode = 10 * kMicrosecond;
 
 void record_clock_sample(ClusterClock& clock, NodeIndex voter,
                          const pb::VoterReply& reply, Time request_time) {
@@ -97,9 +101,10 @@ void Coordinator::tick() {
     return machine_.end_epoch();
   }
   if (const Time now = context_.get_running_time();
-      now >= next_supervision_time_ ||
-      membership_.has_suspects(configuration_)) {
-    next_supervision_time_ = now + kSupervisionInterval;
+      now >= next_supervision_time_ || has_urgent_step()) {
+    next_supervision_time_ =
+        now + std::max(kSupervisionInterval, kSupervisionIntervalPerNode *
+                                                 context_.get_member_count());
     supervise_epoch();
   }
   if (driver_) driver_->advance_round();
@@ -124,9 +129,15 @@ void Coordinator::suspect_awaited_primaries() {
 
 bool Coordinator::has_urgent_step() const {
   if (!is_elected() || has_ended()) return has_ended();
-  return machine_.get_phase() == Phase::kCheckingHealth
-             ? membership_.is_health_check_finished()
-             : membership_.has_suspects(configuration_);
+  const Time now = context_.get_running_time();
+  if (now < next_urgent_check_time_) return false;
+  if (machine_.get_phase() == Phase::kCheckingHealth
+          ? membership_.is_health_check_finished()
+          : membership_.has_suspects(configuration_))
+    return true;
+  next_urgent_check_time_ =
+      now + kUrgentCheckIntervalPerNode * context_.get_member_count();
+  return false;
 }
 
 pb::CommitPoint Coordinator::get_commit_point() const {

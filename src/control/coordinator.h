@@ -151,6 +151,7 @@ class Coordinator {
   CoordinatorMachine machine_{state_.recovery_attempts,
                               context_.get_running_time()};
   Time next_supervision_time_ = 0;
+  mutable Time next_urgent_check_time_ = 0;
   // By clock_, from the start of the recovery on.
   Time last_tick_time_ = 0;
   pb::Configuration configuration_;

@@ -189,9 +189,8 @@ bool Membership::needs_new_epoch(const pb::Configuration& current,
                                  bool ignores_quarantine) {
   // Only an eviction gives a log other members, and commit waits for that.
   // The other silent nodes would become those members, and block it again.
-  if (!list_blocking_nodes(
-           current, detector_.list_silent_nodes(context_.get_failure_timeout()))
-           .empty()) {
+  if (has_blocked_log(current, detector_.list_silent_nodes(
+                                   context_.get_failure_timeout()))) {
     for (const NodeIndex index :
          detector_.list_silent_nodes(context_.get_silence_timeout()))
       detector_.mark_failed(index);
@@ -276,7 +275,7 @@ bool Membership::has_suspects(const pb::Configuration& current) const {
           suspects,
           [this](NodeIndex index) { return detector_.has_failed(index); }) ||
       (has_replaceable_primary(current, silent) &&
-       list_blocking_nodes(current, silent).empty()) ||
+       !has_blocked_log(current, silent)) ||
       find_disconnected_node()) {
     return true;
   }

@@ -24,6 +24,21 @@ constexpr std::uint32_t kStallMarginMilliseconds = 200;
 // which the LoadBalancer relieves it.
 constexpr std::uint32_t kMaxTargetCpuPercent = 30;
 
+// A predicate for the members of a set that is not empty, without a search.
+class NodeMask {
+ public:
+  explicit NodeMask(const std::set<NodeIndex>& nodes)
+      : mask_(*nodes.rbegin() + 1) {
+    for (const NodeIndex node : nodes) mask_[node] = true;
+  }
+  bool operator()(NodeIndex node) const {
+    return node < mask_.size() && mask_[node];
+  }
+
+ private:
+  std::vector<bool> mask_;
+};
+
 class PrimarySelector {
  public:
   PrimarySelector(const pb::Configuration& previous, pb::Configuration& next)
@@ -233,31 +248,28 @@ bool select_primaries(const pb::Configuration& previous,
 
 bool has_replaceable_primary(const pb::Configuration& configuration,
                              const std::set<NodeIndex>& silent_nodes) {
-  const auto is_silent = [&](NodeIndex node) {
-    return silent_nodes.contains(node);
-  };
-  return !silent_nodes.empty() &&
-         std::ranges::any_of(
-             configuration.lps(), [&](const pb::LpPlacement& placement) {
-               return is_silent(placement.replicas(0)) &&
-                      !std::ranges::all_of(placement.replicas(), is_silent);
-             });
+  if (silent_nodes.empty()) return false;
+  const NodeMask is_silent(silent_nodes);
+  return std::ranges::any_of(
+      configuration.lps(), [&](const pb::LpPlacement& placement) {
+        return is_silent(placement.replicas(0)) &&
+               !std::ranges::all_of(placement.replicas(), std::cref(is_silent));
+      });
 }
 
-std::set<NodeIndex> list_blocking_nodes(
-    const pb::Configuration& configuration,
-    const std::set<NodeIndex>& silent_nodes) {
-  std::set<NodeIndex> nodes;
-  if (silent_nodes.empty()) return nodes;
-  for (LpIndex lp = 0; std::cmp_less(lp, configuration.lps_size()); ++lp) {
-    std::vector<NodeIndex> members = list_log_members(configuration, lp);
-    // A quorum is as large as the number of replicas.
-    const std::size_t responsive_count = std::erase_if(
-        members, [&](NodeIndex node) { return !silent_nodes.contains(node); });
-    if (std::cmp_less(responsive_count, get_replicas(configuration, lp).size()))
-      nodes.insert(members.begin(), members.end());
-  }
-  return nodes;
+bool has_blocked_log(const pb::Configuration& configuration,
+                     const std::set<NodeIndex>& silent_nodes) {
+  if (silent_nodes.empty()) return false;
+  const NodeMask is_silent(silent_nodes);
+  // A quorum is as large as the number of replicas.
+  return std::ranges::any_of(
+      configuration.lps(), [&](const pb::LpPlacement& placement) {
+        return std::ranges::count_if(placement.replicas(),
+                                     std::cref(is_silent)) +
+                   std::ranges::count_if(placement.witnesses(),
+                                         std::cref(is_silent)) >
+               placement.witnesses_size();
+      });
 }
 
 }  // namespace twinwarp

@@ -24,9 +24,8 @@ bool select_primaries(const pb::Configuration& previous,
 bool has_replaceable_primary(const pb::Configuration& configuration,
                              const std::set<NodeIndex>& silent_nodes);
 
-// Returns the `silent_nodes` that leave the log of some LP without a quorum.
-std::set<NodeIndex> list_blocking_nodes(
-    const pb::Configuration& configuration,
-    const std::set<NodeIndex>& silent_nodes);
+// Whether `silent_nodes` leave the log of some LP without a quorum.
+bool has_blocked_log(const pb::Configuration& configuration,
+                     const std::set<NodeIndex>& silent_nodes);
 
 }  // namespace twinwarp
