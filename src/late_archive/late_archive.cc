@@ -155,8 +155,8 @@ NodeIndex LateArchive::choose_delegate(std::size_t rank) const {
 
 void LateArchive::write_block(const pb::LateBlock& block, Duration timeout,
                               StatusCallback done) {
-  call_voters<pb::Empty>(twin_, block, timeout, QuorumRule::kMajority,
-                         std::move(done));
+  call_voters<pb::Empty>(twin_, Lane::kBulk, block, timeout,
+                         QuorumRule::kMajority, std::move(done));
 }
 
 void LateArchive::read_window(const pb::LateRead& read,
@@ -164,7 +164,7 @@ void LateArchive::read_window(const pb::LateRead& read,
   const auto window = std::make_shared<pb::LateWindow>();
   *window->mutable_end() = read.end();
   call_voters<pb::LatePageReply>(
-      twin_, read, kReadTimeout, QuorumRule::kRepairedMajority,
+      twin_, Lane::kBulk, read, kReadTimeout, QuorumRule::kRepairedMajority,
       [window, done = std::move(done)](const absl::Status& status) {
         if (!status.ok()) return done(status);
         done(std::move(*window));

@@ -63,12 +63,13 @@ void VoterTable::write_rows(const pb::TableRows& rows, Duration timeout,
       RetrySchedule(kTableRetryPolicy, tasks_.get_running_time() + timeout),
       [this, rows](Duration remaining_time, int,
                    const Callback<pb::Empty>& finish) {
-        call_voters<pb::Empty>(
-            twin_, rows, std::min(remaining_time, kTableCallTimeout),
-            QuorumRule::kMajority, [finish](const absl::Status& status) {
-              if (!status.ok()) return finish(status);
-              finish(pb::Empty());
-            });
+        call_voters<pb::Empty>(twin_, Lane::kLive, rows,
+                               std::min(remaining_time, kTableCallTimeout),
+                               QuorumRule::kMajority,
+                               [finish](const absl::Status& status) {
+                                 if (!status.ok()) return finish(status);
+                                 finish(pb::Empty());
+                               });
       },
       [done](const absl::StatusOr<pb::Empty>& result) {
         done(result.status());
@@ -98,7 +99,7 @@ void VoterTable::read_window(const std::string& begin, const std::string& end,
   read.set_end(end);
   const auto rows = std::make_shared<RowMap>();
   read_from_voters(
-      read,
+      Lane::kBulk, read,
       [rows](const pb::TableWindow& window) {
         for (const pb::TableRow& row : window.rows()) merge_row(row, *rows);
       },
@@ -115,21 +116,22 @@ void VoterTable::read_window(const std::string& begin, const std::string& end,
 
 void VoterTable::copy_rows(const std::string& begin, const std::string& end,
                            const StatusCallback& done) {
-  copy_window(begin, end,
+  copy_window(Lane::kLive, begin, end,
               [this, end, done](const absl::StatusOr<std::string>& next) {
                 if (!next.ok() || *next == end) return done(next.status());
                 copy_rows(*next, end, done);
               });
 }
 
-void VoterTable::copy_window(const std::string& begin, const std::string& end,
+void VoterTable::copy_window(Lane lane, const std::string& begin,
+                             const std::string& end,
                              const Callback<std::string>& done) {
   pb::TableRead read;
   read.set_begin(begin);
   read.set_end(end);
   read.set_known_digest(compute_window_digest(store_.read_window(begin, end)));
   read_from_voters(
-      read,
+      lane, read,
       [this](const pb::TableWindow& window) {
         store_.merge_rows(window.rows());
       },
@@ -137,18 +139,19 @@ void VoterTable::copy_window(const std::string& begin, const std::string& end,
 }
 
 void VoterTable::read_from_voters(
-    const pb::TableRead& read,
+    Lane lane, const pb::TableRead& read,
     const std::function<void(const pb::TableWindow&)>& merge,
     const Callback<std::string>& done) {
   run_with_retries<std::string>(
       tasks_,
       RetrySchedule(kTableRetryPolicy,
                     tasks_.get_running_time() + kTableCallTimeout),
-      [this, read, merge](Duration timeout, int,
-                          const Callback<std::string>& finish) {
+      [this, lane, read, merge](Duration timeout, int,
+                                const Callback<std::string>& finish) {
         const auto end = std::make_shared<std::string>(read.end());
         call_voters<pb::TableWindow>(
-            twin_, read, timeout, QuorumRule::kRepairedMajorityOrParticipants,
+            twin_, lane, read, timeout,
+            QuorumRule::kRepairedMajorityOrParticipants,
             [end, finish](const absl::Status& status) {
               if (!status.ok()) return finish(status);
               finish(*end);
@@ -170,15 +173,18 @@ void VoterTable::repair_rows(const std::string& begin) {
   };
   if (!twin_.get_statistics().is_ready)
     return schedule_repair(begin, kTableRepairRetryDelay);
-  copy_window(begin, kTableEnd, [=, this](absl::StatusOr<std::string> end) {
-    if (!end.ok()) return schedule_repair(begin, kTableRepairRetryDelay);
-    store_.merge_rows({}, [=, this, end = *std::move(end)] {
-      repaired_end_ = std::max(repaired_end_, end);
-      if (end != kTableEnd) return schedule_repair(end, 0);
-      twin_.set_missing_record_count(0, ReplicatedTable::kVoterTable);
-      schedule_repair("", 0);
-    });
-  });
+  copy_window(Lane::kBulk, begin, kTableEnd,
+              [=, this](absl::StatusOr<std::string> end) {
+                if (!end.ok())
+                  return schedule_repair(begin, kTableRepairRetryDelay);
+                store_.merge_rows({}, [=, this, end = *std::move(end)] {
+                  repaired_end_ = std::max(repaired_end_, end);
+                  if (end != kTableEnd) return schedule_repair(end, 0);
+                  twin_.set_missing_record_count(0,
+                                                 ReplicatedTable::kVoterTable);
+                  schedule_repair("", 0);
+                });
+              });
 }
 
 }  // namespace twinwarp

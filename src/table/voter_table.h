@@ -12,6 +12,10 @@ namespace twinwarp {
 // A sorted table of which each voter has a copy. A row is never deleted, and
 // its version only grows, so copies merge in any order. All calls and callbacks
 // are on the protocol thread. See journal/tokens-and-audit-log.md.
+//
+// write_rows and copy_rows are for a few rows. They use the live lane, because
+// a second connection from every node would cost each voter seconds of
+// handshakes.
 class VoterTable {
  public:
   // Must be constructed before `twin` handles a message.
@@ -40,11 +44,11 @@ class VoterTable {
 
  private:
   // Like copy_rows for the first window. Returns its end.
-  void copy_window(const std::string& begin, const std::string& end,
+  void copy_window(Lane lane, const std::string& begin, const std::string& end,
                    const Callback<std::string>& done);
   // Retries, and returns the smallest end of the windows that `merge` got.
   void read_from_voters(
-      const pb::TableRead& read,
+      Lane lane, const pb::TableRead& read,
       const std::function<void(const pb::TableWindow&)>& merge,
       const Callback<std::string>& done);
   // Copies what this voter lacks from `begin` on, and repeats that forever.

@@ -60,14 +60,14 @@ class VoterQuorum : public std::enable_shared_from_this<VoterQuorum> {
 // Sends `request` to every voter. Until `rule` is decided, `handle_reply` gets
 // each reply and returns whether its voter is repaired.
 template <typename Reply, typename Request>
-void call_voters(TwinService& twin, const Request& request, Duration timeout,
-                 QuorumRule rule, StatusCallback done,
+void call_voters(TwinService& twin, Lane lane, const Request& request,
+                 Duration timeout, QuorumRule rule, StatusCallback done,
                  std::function<bool(Reply)> handle_reply = {}) {
   const auto quorum =
       std::make_shared<VoterQuorum>(twin, rule, std::move(done));
   for (const NodeIndex voter : VoterSet(twin.get_genesis())) {
     twin.get_messenger().call_peer<Reply>(
-        voter, Lane::kBulk, request, timeout,
+        voter, lane, request, timeout,
         [quorum, voter, handle_reply](absl::StatusOr<Reply> reply) {
           if (quorum->is_decided()) return;
           if (!reply.ok()) return quorum->record_reply(voter, reply.status());
