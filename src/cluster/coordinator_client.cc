@@ -32,10 +32,7 @@ void CoordinatorClient::tick() {
     send_call(std::move(waiting_calls_.front()));
     waiting_calls_.pop_front();
   }
-  for (const StatusCallback& fail : expired) {
-    fail(absl::UnavailableError("the coordinator cannot be reached: " +
-                                reason_));
-  }
+  for (const StatusCallback& fail : expired) fail(create_timeout_error());
 }
 
 void CoordinatorClient::record_failure(const absl::Status& status) {

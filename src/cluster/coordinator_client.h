@@ -20,6 +20,11 @@ class CoordinatorClient {
   void set_coordinator(NodeIndex coordinator);
   void tick();
   bool is_searching() const { return is_searching_; }
+  // For a request that has timed out.
+  absl::Status create_timeout_error() const {
+    return absl::UnavailableError("the coordinator cannot be reached: " +
+                                  reason_);
+  }
 
   // Fails with kUnavailable if no coordinator answers within `timeout`.
   template <typename Reply, typename Request>

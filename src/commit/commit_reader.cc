@@ -84,8 +84,16 @@ void CommitReader::advance_reads() {
     answer_reads(reads_.front().id);
   }
   if (reads_.empty()) return;
-  if (voters_.empty() || coordinator_.is_searching()) return delegate_reads();
   const Time now = context_.get_running_time();
+  while (!reads_.empty() &&
+         now - reads_.front().arrival_time >= kRequestTimeout)
+    answer_reads(reads_.front().id, coordinator_.create_timeout_error());
+  const bool has_no_coordinator =
+      voters_.empty() || coordinator_.is_searching();
+  if (has_no_coordinator) delegate_reads();
+  if (reads_.empty()) return;
+  if (reads_.front().id <= last_delegated_id_) call_coordinator();
+  if (has_no_coordinator) return;
   if (round_) {
     if (now - round_->start_time >=
         std::clamp(2 * round_duration_, kMinHedgeDelay, kMaxHedgeDelay)) {
@@ -165,24 +173,19 @@ void CommitReader::finish_round(const Round& round) {
   answer_reads(last_read_id);
 }
 
-void CommitReader::delegate_reads() {
-  const Time now = context_.get_running_time();
-  const auto first = std::ranges::upper_bound(
-      reads_, std::exchange(last_delegated_id_, last_read_id_), {}, &Read::id);
-  last_attempted_id_ = last_read_id_;
-  for (auto read = first; read != reads_.end(); ++read) {
-    coordinator_.call_coordinator<pb::CommitPoint>(
-        pb::CommitPointRequest(), read->arrival_time + kRequestTimeout - now,
-        [this, id = read->id](const absl::StatusOr<pb::CommitPoint>& point) {
-          if (point.ok()) {
-            view_.record_coordinator_point(*point);
-            delegated_epoch_ =
-                std::max(delegated_epoch_, point->membership_epoch());
-            return answer_reads(id);
-          }
-          answer_reads(id, point.status());
-        });
-  }
+void CommitReader::call_coordinator() {
+  if (std::exchange(is_calling_coordinator_, true)) return;
+  coordinator_.call_coordinator<pb::CommitPoint>(
+      pb::CommitPointRequest(), kRequestTimeout,
+      [this, id = last_read_id_](const absl::StatusOr<pb::CommitPoint>& point) {
+        is_calling_coordinator_ = false;
+        if (point.ok()) {
+          view_.record_coordinator_point(*point);
+          delegated_epoch_ =
+              std::max(delegated_epoch_, point->membership_epoch());
+        }
+        answer_reads(id, point.status());
+      });
 }
 
 void CommitReader::answer_reads(std::uint64_t last_read_id,

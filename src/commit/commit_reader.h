@@ -19,6 +19,7 @@ namespace twinwarp {
 // - A round asks the coordinator and two other voters concurrently.
 // - While the coordinator is busy, the waves carry them without extra packets.
 // - If a round fails, the coordinator is searched, and asks the voters itself.
+// A node has at most one round and one such call, however many reads wait.
 class CommitReader {
  public:
   CommitReader(const NodeContext& context, ClusterView& view,
@@ -62,7 +63,10 @@ class CommitReader {
   void handle_reply(Round& round, NodeIndex voter,
                     const absl::StatusOr<pb::BallotReply>& reply);
   void finish_round(const Round& round);
-  void delegate_reads();
+  void delegate_reads() {
+    last_attempted_id_ = last_delegated_id_ = last_read_id_;
+  }
+  void call_coordinator();
   // Answers the reads through `last_read_id` with the view's commit point, or
   // with `status` if that is an error.
   void answer_reads(std::uint64_t last_read_id,
@@ -76,6 +80,7 @@ class CommitReader {
   std::uint64_t last_read_id_ = 0;
   // The reads through this one wait for coordinator_.
   std::uint64_t last_delegated_id_ = 0;
+  bool is_calling_coordinator_ = false;
   // The newest membership_epoch in the reply to a delegated read.
   std::uint64_t delegated_epoch_ = 0;
   // The reads through this one have had a round in this epoch.
