@@ -134,6 +134,19 @@ std::vector<PeerRoute> RouteSelector::list_detour_routes(
   std::vector<PeerRoute> routes = list_relayed_routes(
       options_.self, peer, options_.node_count,
       options_.self / kRelayCount + attempt % kRelaySetCount);
+  // Of all nodes together, for one attempt.
+  constexpr std::size_t kMaxSharedPingCount = 160;
+  const std::size_t max_count =
+      shared_peers_.contains(peer)
+          ? std::max<std::size_t>(1, kMaxSharedPingCount / options_.node_count)
+          : kMaxSharedPingCount;
+  if (max_count < routes.size()) {
+    const std::size_t first =
+        (options_.self + attempt * max_count) % routes.size();
+    std::rotate(routes.begin(), routes.begin() + static_cast<int>(first),
+                routes.end());
+    routes.erase(routes.begin() + static_cast<int>(max_count), routes.end());
+  }
   if (attempt == 0) return routes;
   // Two faulty nodes may have no common neighbor.
   const std::size_t count = std::min(routes.size(), kPairedRelayCount);
@@ -141,7 +154,8 @@ std::vector<PeerRoute> RouteSelector::list_detour_routes(
     for (std::size_t second = 0; second < count; ++second) {
       PeerRoute route = routes[first];
       route.second_relay = routes[second].first_hop;
-      if (route.second_relay != route.first_hop) routes.push_back(route);
+      if (route.second_relay != route.first_hop && routes.size() < max_count)
+        routes.push_back(route);
     }
   }
   return routes;

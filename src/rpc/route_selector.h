@@ -4,6 +4,7 @@
 #include <functional>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <utility>
 #include <vector>
@@ -44,6 +45,12 @@ class RouteSelector {
       : tasks_(tasks), host_(std::move(host)) {}
 
   void set_options(const Options& options) { options_ = options; }
+  // All nodes may call `peers` at once. One that is merely slow would get all
+  // their searches, so each search for it tries fewer routes in a larger
+  // cluster.
+  void set_shared_peers(std::set<NodeIndex> peers) {
+    shared_peers_ = std::move(peers);
+  }
 
   Channel get_channel(NodeIndex peer, Lane lane) const;
   // The same for a message that is about to be sent.
@@ -91,6 +98,7 @@ class RouteSelector {
   TaskQueue& tasks_;
   const Host host_;
   Options options_;
+  std::set<NodeIndex> shared_peers_;
   std::map<Key, Silence> silences_;
   std::map<Key, Detour> detours_;
 };

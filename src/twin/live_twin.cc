@@ -22,7 +22,11 @@ LiveTwin::LiveTwin(const NodeContext& context)
       source_reports_(context, state_.clock),
       router_(context, state_.view, registrar_, source_reports_, state_.tree),
       participant_(
-          context, state_, [this] { router_.start_epoch(); },
+          context, state_,
+          [this] {
+            router_.start_epoch();
+            update_shared_peers();
+          },
           [this] {
             const NodeIndex coordinator =
                 state_.view.configuration.coordinator();
@@ -33,11 +37,21 @@ LiveTwin::LiveTwin(const NodeContext& context)
             source_reports_.start_epoch();
             router_.run_retries();
           }) {
+  update_shared_peers();
   // The tails on this disk may have yet to pass the switch from this revision.
   if (has_started()) context.get_model_at(state_.replicas.get_commit_time());
   if (context.voters.contains_node(context.get_index())) {
     control_node_.emplace(context, state_.view, state_.clock);
   }
+}
+
+// Commit waits for a link between two voters, and for one to a parent.
+void LiveTwin::update_shared_peers() {
+  if (context_.voters.contains_node(context_.get_index())) return;
+  std::set<NodeIndex> peers(context_.voters.begin(), context_.voters.end());
+  for (const NodeIndex parent : state_.tree.get_position().parents)
+    peers.erase(parent);
+  context_.messenger.get_routes().set_shared_peers(std::move(peers));
 }
 
 void LiveTwin::tick() {

@@ -113,6 +113,7 @@ class LiveTwin : public TwinService {
   Messenger& get_messenger() override { return context_.messenger; }
 
  private:
+  void update_shared_peers();
   template <typename Request>
   void send_command(const Request& request, StatusCallback done,
                     RequestCheck check_awaited);
