@@ -62,9 +62,10 @@ struct NodeContext {
     return std::max(timeout, 2 * get_settings().failure_timeout());
   }
   // The silence after which a connection counts as failed, even if it is new or
-  // carries a transfer.
+  // carries a transfer, or waits for a voter's handshakes with all nodes.
   Duration get_silent_link_timeout() const {
-    return extend_timeout(kSilentLinkTimeout);
+    return extend_timeout(
+        std::max(kSilentLinkTimeout, member_count * kSilentLinkTimeoutPerNode));
   }
   // Includes the nodes that were added since the cluster's creation.
   std::uint32_t get_member_count() const { return member_count; }

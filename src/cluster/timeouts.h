@@ -27,6 +27,9 @@ inline constexpr Duration kAppendTimeout = 5 * kSecond;
 inline constexpr Duration kDirectiveTimeout = 5 * kSecond;
 // Bounds a control node's load while all nodes ask to join.
 inline constexpr Duration kJoinIntervalPerNode = 5 * kMillisecond;
+// Four TLS handshakes on a slow core. With a shorter timeout, nodes would close
+// the connections that wait for theirs, and queue new ones.
+inline constexpr Duration kSilentLinkTimeoutPerNode = 12 * kMillisecond;
 // One call of a recovery, which is then repeated.
 inline constexpr Duration kRecoveryCallTimeout = 10 * kSecond;
 // Failures end a recovery much sooner; this catches what no node reports. It
