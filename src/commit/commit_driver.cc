@@ -172,7 +172,7 @@ Duration CommitDriver::get_wave_interval(Time target) const {
   if (!ends_stall) {
     interval = std::max(
         interval, std::min(kWaveIntervalPerNode * context_.get_member_count(),
-                           kIdleWaveInterval / 2));
+                           kIdleWaveInterval));
   }
   // Spreads kMaxWaveCount waves over the time that a slow one takes.
   const Duration backoff =
