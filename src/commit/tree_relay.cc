@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/check.h"
+
 namespace twinwarp {
 namespace {
 
@@ -71,9 +73,12 @@ void TreeRelay::receive_updates(NodeIndex child, pb::UpdateBatch& batch) {
   }
   for (pb::NodeUpdate& update : *batch.mutable_updates()) {
     add_commit_waiter(child, update);
-    if (!position_.parents.empty() || accept_update(update)) {
-      *relayed_updates_.add_updates() = std::move(update);
+    if (position_.parents.empty()) {
+      if (!accept_update(update)) continue;
+      TWINWARP_CHECK(
+          update.MergeFromString(std::exchange(*update.mutable_content(), {})));
     }
+    *relayed_updates_.add_updates() = std::move(update);
   }
   announce_commit(commit_point_);
 }
@@ -122,14 +127,20 @@ pb::UpdateBatch TreeRelay::take_own_update(SourceReportBuffer& source_reports) {
     return batch;
   }
   pb::NodeUpdate& update = *batch.add_updates();
-  update.Swap(&own_update_);
+  own_update_.set_is_tentative(!is_activated_);
+  if (source_reports.has_reports()) {
+    *own_update_.mutable_source_reports() = source_reports.take_reports();
+  }
+  if (position_.parents.empty()) {
+    update.Swap(&own_update_);
+  } else {
+    update.mutable_awaited_times()->Swap(own_update_.mutable_awaited_times());
+    update.set_content(serialize_message(own_update_));
+    own_update_.Clear();
+  }
   update.set_node(context_.get_index());
   update.set_epoch(epoch_);
-  update.set_is_tentative(!is_activated_);
   update.set_sequence(sent_count_++);
-  if (source_reports.has_reports()) {
-    *update.mutable_source_reports() = source_reports.take_reports();
-  }
   return batch;
 }
 

@@ -1,11 +1,11 @@
 #pragma once
 
 #include <cstdint>
-#include <map>
 #include <set>
 #include <utility>
 #include <vector>
 
+#include "absl/container/flat_hash_map.h"
 #include "cluster/control.pb.h"
 #include "cluster/node_context.h"
 #include "placement/tree.h"
@@ -66,7 +66,8 @@ class TreeRelay {
   // Of later epochs. A child may start an epoch before its parent.
   std::vector<std::pair<NodeIndex, pb::UpdateBatch>> early_batches_;
   // On the root: the epoch and sequence of each node's last accepted update.
-  std::map<NodeIndex, std::pair<std::uint64_t, std::uint64_t>> accepted_;
+  absl::flat_hash_map<NodeIndex, std::pair<std::uint64_t, std::uint64_t>>
+      accepted_;
   // The latest one that this node knows in epoch_.
   pb::CommitPoint commit_point_;
   // Each awaited time, with the child from which it came.

@@ -12,6 +12,10 @@ namespace {
 
 using ::testing::ElementsAre;
 
+pb::NodeUpdate parse_content(const pb::UpdateBatch& batch) {
+  return parse_message<pb::NodeUpdate>(batch.updates(0).content());
+}
+
 // Node 0 is the root, and node 1 its child.
 class TreeRelayTest : public ::testing::Test {
  protected:
@@ -75,7 +79,7 @@ TEST_F(TreeRelayTest, SendsFrequentWatermarksInFewPackets) {
   cluster_.run_for(20 * kMillisecond);
   int watermark_count = 0;
   for (const auto& batch : batches_)
-    watermark_count += batch.updates(0).watermarks_size();
+    watermark_count += parse_content(batch).watermarks_size();
   EXPECT_EQ(watermark_count, 1000);
   EXPECT_LE(batches_.size(), 135);
 }
@@ -85,7 +89,7 @@ TEST_F(TreeRelayTest, KeepsOnlyTheWatermarksOfAnEndedEpoch) {
   child_tree_.set_grant({}, /*is_urgent=*/true);
   start_epoch(child_tree_, 10);
   cluster_.run_for(100 * kMillisecond);
-  const pb::NodeUpdate& update = batches_.at(0).updates(0);
+  const pb::NodeUpdate update = parse_content(batches_.at(0));
   EXPECT_EQ(update.watermarks_size(), 1);
   EXPECT_FALSE(update.has_grant());
 }
