@@ -38,6 +38,8 @@ constexpr Duration kWaveDuration = 15 * kMillisecond;
 // Each wave costs every relay two packets for each child, and the coordinator
 // two reports for each node. See journal/two-trees.md.
 constexpr Duration kWaveIntervalPerNode = 200 * kMicrosecond;
+// Each write to the register has a batch count for each node.
+constexpr Duration kWriteIntervalPerNode = 40 * kMicrosecond;
 // While grants advance the commit point, waves are this many rounds apart.
 constexpr int kGrantedRoundsPerWave = 5;
 // Many, so that a rollback storm does not widen the CatchUpWindow by its
@@ -245,7 +247,8 @@ void CommitDriver::use_grants(Time target) {
   // Only a wave makes the primaries record the loss of a hold.
   if (!sources_.get_unlogged_losses().empty() ||
       context_.get_running_time() - advance_time_ <
-          context_.get_settings().round_interval() / 2) {
+          std::max(context_.get_settings().round_interval() / 2,
+                   kWriteIntervalPerNode * context_.get_member_count())) {
     return;
   }
   const Time time = std::min(target, grants_.get_granted_time());

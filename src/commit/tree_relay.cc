@@ -11,7 +11,10 @@ namespace {
 // limits those to its parents. See journal/commit-grants.md.
 constexpr Duration kMinBatchInterval = 3500 * kMicrosecond;
 constexpr Duration kMeanPacketInterval = 8 * kMillisecond;
-constexpr Duration kMaxPacketBacklog = 8 * kMeanPacketInterval;
+constexpr int kMaxPacketBacklogCount = 8;
+// For the root's children. The coordinator of a large cluster needs that time
+// for the updates themselves. See journal/voter-load.md.
+constexpr Duration kRootPacketIntervalPerNode = 40 * kMicrosecond;
 // Source reports wait for another packet at most this long after the last.
 constexpr Duration kSourceReportInterval = 60 * kMillisecond;
 
@@ -21,6 +24,11 @@ void TreeRelay::start_epoch(const pb::Configuration& configuration) {
   epoch_ = configuration.epoch();
   is_activated_ = false;
   position_ = find_tree_position(configuration, context_.get_index());
+  packet_interval_ =
+      std::max(kMeanPacketInterval,
+               position_.parents.size() == 1
+                   ? kRootPacketIntervalPerNode * configuration.members_size()
+                   : 0);
   own_update_.clear_reports();
   own_update_.clear_grant();
   own_update_.clear_awaited_times();
@@ -116,7 +124,8 @@ bool TreeRelay::is_flush_due(const SourceReportBuffer& source_reports) const {
   if (!is_urgent) return now - send_time_ >= kSourceReportInterval;
   return context_.messenger.has_buffered_messages(position_.parents.front()) ||
          (now - send_time_ >= kMinBatchInterval &&
-          backlog_end_time_ + kMeanPacketInterval - now <= kMaxPacketBacklog);
+          backlog_end_time_ - now <=
+              (kMaxPacketBacklogCount - 1) * packet_interval_);
 }
 
 pb::UpdateBatch TreeRelay::take_own_update(SourceReportBuffer& source_reports) {
@@ -149,8 +158,8 @@ pb::UpdateBatch TreeRelay::flush_updates(SourceReportBuffer& source_reports) {
   const Time now = context_.get_running_time();
   send_time_ = now;
   backlog_end_time_ =
-      std::min(std::max(backlog_end_time_, now) + kMeanPacketInterval,
-               now + kMaxPacketBacklog);
+      std::min(std::max(backlog_end_time_, now) + packet_interval_,
+               now + kMaxPacketBacklogCount * packet_interval_);
   const pb::UpdateBatch own = take_own_update(source_reports);
   pb::UpdateBatch batch = std::exchange(relayed_updates_, {});
   batch.MergeFrom(own);

@@ -72,6 +72,8 @@ class TreeRelay {
   pb::CommitPoint commit_point_;
   // Each awaited time, with the child from which it came.
   std::set<std::pair<Time, NodeIndex>> commit_waiters_;
+  // The mean, at the sustained rate.
+  Duration packet_interval_ = 0;
   // These are running times.
   Time send_time_ = kInfinitePast;
   // When the last packet to a parent would leave at the sustained rate.
