@@ -79,6 +79,7 @@ void Proposer::write_state(absl::FunctionRef<void(pb::ControlState&)> modify,
   TWINWARP_CHECK(phase_ == Phase::kAccept);
   const int source_count = state_.sources_size();
   modify(state_);
+  serialized_state_.clear();
   if (state_.sources_size() > source_count) {
     lowest_watermark_.reset();
     value_.clear_lowest_watermark();
@@ -256,6 +257,16 @@ void Proposer::start_accept() {
   on_elected_();
 }
 
+const std::string& Proposer::serialize_state() {
+  if (serialized_state_.empty()) {
+    pb::AcceptRequest request;
+    request.mutable_value()->mutable_state()->Swap(&state_);
+    serialized_state_ = serialize_message(request);
+    request.mutable_value()->mutable_state()->Swap(&state_);
+  }
+  return serialized_state_;
+}
+
 void Proposer::send_accept(NodeIndex voter) {
   VoterLink& link = voters_[voter];
   if (has_failed_) return;
@@ -265,12 +276,12 @@ void Proposer::send_accept(NodeIndex voter) {
       context_.get_running_time() + context_.get_heartbeat_interval();
   pb::AcceptRequest request;
   *request.mutable_value() = value_;
-  if (!std::exchange(link.has_state, true)) {
-    *request.mutable_value()->mutable_state() = state_;
-  }
   *request.mutable_crash_vector() = crash_vector_;
-  context_.messenger.call_peer<pb::VoterReply>(
-      voter, Lane::kLive, request, context_.get_call_timeout(),
+  std::string body = serialize_message(request);
+  // Protobuf merges messages that are concatenated.
+  if (!std::exchange(link.has_state, true)) body += serialize_state();
+  context_.messenger.call_with_body<pb::VoterReply, pb::AcceptRequest>(
+      voter, Lane::kLive, std::move(body), context_.get_call_timeout(),
       lifetime_.guard_callback(
           [this, voter, round = round_,
            request_time = context_.clock.get_monotonic_time()](

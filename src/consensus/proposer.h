@@ -7,6 +7,7 @@
 #include <optional>
 #include <set>
 #include <span>
+#include <string>
 #include <vector>
 
 #include "base/lifetime.h"
@@ -109,6 +110,8 @@ class Proposer {
   void adopt_newest_value();
   void start_accept();
   bool needs_accept(const VoterLink& link) const;
+  // Returns an AcceptRequest with only state_, which has the whole placement.
+  const std::string& serialize_state();
   void send_accept(NodeIndex voter);
   void handle_accept_reply(NodeIndex voter, std::uint64_t round,
                            Time request_time,
@@ -128,6 +131,8 @@ class Proposer {
   // Without value.state, which is in state_.
   pb::RegisterValue value_;
   pb::ControlState state_;
+  // The cached result of serialize_state, or empty.
+  std::string serialized_state_;
   std::optional<Time> lowest_watermark_;
   // Counts writes and confirmations.
   std::uint64_t round_ = 0;
