@@ -95,6 +95,9 @@ void Membership::start_health_check(const pb::Configuration& activated) {
 
 void Membership::send_probes(bool is_blocked) {
   detector_.probe_suspects();
+  std::erase_if(disconnections_, [this](const auto& entry) {
+    return !is_recent(entry.second.report_time);
+  });
   for (const auto& [index, node] : nodes_) {
     // A node that does not know of its eviction would not ask to join.
     if (is_joining(node) || (is_blocked && node.is_evicted))
@@ -347,9 +350,6 @@ void Membership::record_failure_report(NodeIndex sender,
     suspect_member(silence.node(), silence.duration());
   }
   for (const NodeIndex index : report.suspects()) suspect_member(index, 0);
-  std::erase_if(disconnections_, [this](const auto& entry) {
-    return !is_recent(entry.second.report_time);
-  });
   for (const NodeIndex index : report.unreachable_peers()) {
     suspect_member(index, 0);
     suspect_member(sender, 0);
@@ -358,8 +358,9 @@ void Membership::record_failure_report(NodeIndex sender,
       disconnections_.erase({sender, index});
       continue;
     }
-    disconnections_.try_emplace({sender, index}, Disconnection{now})
-        .first->second.report_time = now;
+    Disconnection& disconnection = disconnections_[{sender, index}];
+    if (!is_recent(disconnection.report_time)) disconnection.start_time = now;
+    disconnection.report_time = now;
   }
 }
 

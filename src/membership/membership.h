@@ -103,7 +103,7 @@ class Membership {
   // Between two nodes that both answer the coordinator.
   struct Disconnection {
     Time start_time = 0;
-    Time report_time = 0;
+    Time report_time = kInfinitePast;
   };
 
   void record_failure_report(NodeIndex sender, const pb::FailureReport& report);

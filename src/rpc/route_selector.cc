@@ -84,6 +84,10 @@ void RouteSelector::adopt_detour(Channel channel, Lane lane) {
 void RouteSelector::tick() {
   const Time now = tasks_.get_running_time();
   std::vector<std::pair<Key, Channel>> switches;
+  search_count_ = std::ranges::count_if(silences_, [this](const auto& entry) {
+    return entry.first.second == Lane::kLive && entry.second.step_count > 0 &&
+           is_called(entry.second);
+  });
   for (auto& [key, silence] : silences_) {
     if (now < silence.next_step_time) continue;
     if (silence.alternative) {
@@ -134,12 +138,13 @@ std::vector<PeerRoute> RouteSelector::list_detour_routes(
   std::vector<PeerRoute> routes = list_relayed_routes(
       options_.self, peer, options_.node_count,
       options_.self / kRelayCount + attempt % kRelaySetCount);
-  // Of all nodes together, for one attempt.
-  constexpr std::size_t kMaxSharedPingCount = 160;
+  // In one step: of this node, and of all nodes to one shared peer.
+  constexpr std::size_t kMaxPingCount = 160;
+  const std::size_t search_count = std::max<std::size_t>(
+      {1, search_count_,
+       shared_peers_.contains(peer) ? options_.node_count : 0});
   const std::size_t max_count =
-      shared_peers_.contains(peer)
-          ? std::max<std::size_t>(1, kMaxSharedPingCount / options_.node_count)
-          : kMaxSharedPingCount;
+      std::max<std::size_t>(1, kMaxPingCount / search_count);
   if (max_count < routes.size()) {
     const std::size_t first =
         (options_.self + attempt * max_count) % routes.size();

@@ -100,6 +100,8 @@ class RouteSelector {
   Options options_;
   std::set<NodeIndex> shared_peers_;
   std::map<Key, Silence> silences_;
+  // The peers whose live lane is searched, at the last tick.
+  std::size_t search_count_ = 0;
   std::map<Key, Detour> detours_;
 };
 
