@@ -99,6 +99,14 @@ void Membership::send_probes(bool is_blocked) {
     return !is_recent(entry.second.report_time);
   });
   for (const auto& [index, node] : nodes_) {
+    // A whole zone may wait for the next epoch.
+    if (const FailureDetector::Probe& probe = detector_.get_probe(index);
+        !is_blocked && is_joining(node) && can_join(index, true) &&
+        probe.member.incarnation() == node.joining_incarnation &&
+        context_.get_running_time() - probe.reply_time <
+            context_.get_failure_timeout()) {
+      continue;
+    }
     // A node that does not know of its eviction would not ask to join.
     if (is_joining(node) || (is_blocked && node.is_evicted))
       detector_.send_probe(index, node.is_evicted);
