@@ -1,7 +1,9 @@
 #pragma once
 
+#include <algorithm>
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/post.hpp>
+#include <chrono>
 #include <deque>
 
 #include "absl/functional/any_invocable.h"
@@ -9,8 +11,9 @@
 namespace twinwarp {
 
 // An Asio executor for expensive handlers. Each pass of the event loop runs one
-// of them, so that a long backlog delays other handlers by one at most. Use it
-// only on the thread that runs the io_context.
+// of them, so that a long backlog does not delay other handlers. A long pass
+// runs more, for half of its duration, so that a saturated node still opens
+// connections. Use it only on the thread that runs the io_context.
 class PacedExecutor {
  public:
   explicit PacedExecutor(boost::asio::io_context& io_context)
@@ -24,6 +27,11 @@ class PacedExecutor {
   }
 
  private:
+  using SteadyClock = std::chrono::steady_clock;
+  // Below the gap that a TaskQueue takes for a stall.
+  static constexpr SteadyClock::duration kMaxDuration =
+      std::chrono::milliseconds(20);
+
   // One for each io_context.
   struct Queue : boost::asio::io_context::service {
     explicit Queue(boost::asio::io_context& owner) : service(owner) {}
@@ -31,12 +39,20 @@ class PacedExecutor {
     void shutdown() override { handlers.clear(); }
 
     void schedule_next() {
-      boost::asio::post(get_io_context(), [this] {
-        absl::AnyInvocable<void()> handler = std::move(handlers.front());
+      boost::asio::post(
+          get_io_context(), [this, post_time = SteadyClock::now()] {
+            const auto now = SteadyClock::now();
+            run_handlers(now + std::min((now - post_time) / 2, kMaxDuration));
+          });
+    }
+
+    void run_handlers(SteadyClock::time_point end_time) {
+      do {
+        // It stays in the queue, so that execute schedules no second pass.
+        handlers.front()();
         handlers.pop_front();
-        if (!handlers.empty()) schedule_next();
-        handler();
-      });
+      } while (!handlers.empty() && SteadyClock::now() < end_time);
+      if (!handlers.empty()) schedule_next();
     }
 
     static inline boost::asio::execution_context::id id;
