@@ -27,7 +27,7 @@ ReferenceLoad::ReferenceLoad(ScriptedCluster& cluster)
 void ReferenceLoad::run_step() {
   const Time now = cluster_.get_time();
   const auto count = static_cast<NodeIndex>(endpoints_.size());
-  for (NodeIndex index = 0; index < count; ++index) {
+  for (NodeIndex index = 0; index < count && !gateways_are_stopped_; ++index) {
     if (now % kFlushInterval / kMillisecond ==
         index * kFlushInterval / kMillisecond / count) {
       flush_gateway(index);

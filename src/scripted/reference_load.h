@@ -27,6 +27,7 @@ class ReferenceLoad {
   void set_reachable(NodeIndex node, bool is_reachable) {
     endpoints_[node].is_reachable = is_reachable;
   }
+  void stop_gateways() { gateways_are_stopped_ = true; }
 
  private:
   using Request = std::function<void(TwinService&)>;
@@ -50,6 +51,7 @@ class ReferenceLoad {
   pb::Configuration configuration_;
   std::vector<Endpoint> endpoints_;
   std::vector<Gateway> gateways_;
+  bool gateways_are_stopped_ = false;
   std::uint64_t flush_count_ = 0;
   Time commit_point_ = kStartTime;
 };

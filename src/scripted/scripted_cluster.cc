@@ -143,12 +143,15 @@ ScriptedCluster::ScriptedCluster(const ClusterOptions& options)
   for (const NodeIndex node : list_nodes()) {
     WriteBatch batch;
     write_genesis(genesis_, node, batch);
+    Machine& machine = machines_.emplace_back(now_, network_, node);
     if (VoterSet(genesis_).contains_node(node)) {
       write_initial_register(genesis_, kStartTime, {}, batch);
+      if (const auto slowdown = options.voter_code_slowdown)
+        machine.processor = std::make_unique<ProcessorModel>(node, *slowdown);
     }
-    ScriptedDisk& disk = machines_.emplace_back(now_, network_, node).disk;
-    disk.write(std::move(batch), {});
-    disk.sync_writes();
+    machine.port.processor = machine.processor.get();
+    machine.disk.write(std::move(batch), {});
+    machine.disk.sync_writes();
   }
 }
 
@@ -259,14 +262,24 @@ void ScriptedCluster::run_machine(NodeIndex node) {
     stop_nodes({node});
     start_nodes({node});
   }
-  machine.disk.sync_writes();
   const bool is_tick_due = now_ % TwinNode::kTickInterval == 0;
-  if (machine.twin) {
-    if (is_tick_due) machine.twin->tick();
+  const auto run_tick = [&machine] { machine.twin->tick(); };
+  const auto run_work = [&machine] {
     if (machine.late_archive) machine.late_archive->tick();
     if (machine.table) machine.table->tick();
     while (machine.twin->run_pending_work()) {
     }
+  };
+  if (machine.twin && machine.processor) {
+    return machine.processor->run_step(is_tick_due, run_tick, [&] {
+      machine.disk.sync_writes();
+      run_work();
+    });
+  }
+  machine.disk.sync_writes();
+  if (machine.twin) {
+    if (is_tick_due) run_tick();
+    run_work();
   } else if (machine.stub) {
     machine.stub->tasks.run_due_timers();
     machine.stub->messenger.expire_calls();

@@ -10,6 +10,7 @@
 #include "absl/functional/function_ref.h"
 #include "cluster/node_context.h"
 #include "late_archive/late_archive.h"
+#include "scripted/processor_model.h"
 #include "scripted/scripted_disk.h"
 #include "scripted/scripted_network.h"
 #include "table/voter_table.h"
@@ -75,6 +76,9 @@ struct Machine : Clock {
   Time get_monotonic_time() const override {
     return now + monotonic_clock_error;
   }
+  Duration get_cpu_time() const override {
+    return processor ? processor->get_cpu_time() : 0;
+  }
 
   const Time& now;
   Duration clock_error = 0;
@@ -86,6 +90,8 @@ struct Machine : Clock {
   bool is_declared_lost = false;
   // The databases that it has set aside.
   int set_aside_count = 0;
+  // Without it, the machine is infinitely fast.
+  std::unique_ptr<ProcessorModel> processor;
   ScriptedDisk disk;
   ScriptedNetwork::Port port;
   // At most one of them is set.
@@ -107,6 +113,8 @@ struct ClusterOptions {
   // Indexed by node; empty without zones.
   std::vector<std::string> zones = {};
   LpIndex lps_per_node = 1;
+  // If set, each voter has a ProcessorModel with this parameter.
+  std::optional<double> voter_code_slowdown = std::nullopt;
 };
 
 class ScriptedCluster {

@@ -9,6 +9,11 @@ void ScriptedNetwork::Port::send_message(NodeIndex receiver, Lane lane,
   if (network_.observe_envelope_)
     network_.observe_envelope_(parse_message<pb::Envelope>(message));
   const Channel channel{index_, receiver, lane};
+  if (processor) {
+    processor->record_packet(receiver, message.size());
+    if (!network_.cuts_.contains(channel))
+      processor->open_link({receiver, lane});
+  }
   const auto delay = network_.delay_step_counts_.find(index_);
   if (delay == network_.delay_step_counts_.end() || receiver == index_)
     return network_.queues_[channel].push_back(std::move(message));
@@ -17,18 +22,29 @@ void ScriptedNetwork::Port::send_message(NodeIndex receiver, Lane lane,
 }
 
 void ScriptedNetwork::Port::reset_link(NodeIndex peer) {
+  if (processor) processor->close_connections(peer);
+  if (ProcessorModel* other = network_.ports_.at(peer)->processor)
+    other->close_connections(index_);
   for (const Lane lane : {Lane::kLive, Lane::kBulk}) {
     network_.queues_.erase({index_, peer, lane});
+    network_.cut_queues_.erase({index_, peer, lane});
   }
 }
 
 std::size_t ScriptedNetwork::Port::get_queued_bytes(NodeIndex peer,
                                                     Lane lane) const {
   std::size_t size = 0;
-  for (const std::string& message : network_.queues_[{index_, peer, lane}]) {
-    size += message.size();
+  for (auto* queues : {&network_.cut_queues_, &network_.queues_}) {
+    for (const std::string& message : (*queues)[{index_, peer, lane}])
+      size += message.size();
   }
   return size;
+}
+
+void ScriptedNetwork::attach_node(NodeIndex node, NetworkHandler& handler) {
+  ProcessorModel* const processor = ports_.at(node)->processor;
+  if (processor) processor->start_process(handler);
+  handlers_[node] = processor ? processor : &handler;
 }
 
 void ScriptedNetwork::detach_node(NodeIndex node) {
@@ -37,9 +53,12 @@ void ScriptedNetwork::detach_node(NodeIndex node) {
   std::erase_if(failures_, [node](const Channel& channel) {
     return std::get<0>(channel) == node;
   });
-  std::erase_if(queues_, [node](const auto& entry) {
-    return std::get<0>(entry.first) == node || std::get<1>(entry.first) == node;
-  });
+  for (auto* queues : {&cut_queues_, &queues_}) {
+    std::erase_if(*queues, [node](const auto& entry) {
+      return std::get<0>(entry.first) == node ||
+             std::get<1>(entry.first) == node;
+    });
+  }
   for (const auto& [peer, handler] : handlers_) {
     for (const Lane lane : {Lane::kLive, Lane::kBulk}) {
       if (!cuts_.contains({node, peer, lane}))
@@ -56,6 +75,22 @@ void ScriptedNetwork::cut_links(NodeIndex node,
       cut_lane(node, peer, lane);
       cut_lane(peer, node, lane);
     }
+  }
+}
+
+void ScriptedNetwork::heal_links() {
+  cuts_.clear();
+  for (auto& [channel, older] : std::exchange(cut_queues_, {})) {
+    std::deque<std::string>& queue = queues_[channel];
+    queue.insert(queue.begin(), older.begin(), older.end());
+  }
+}
+
+void ScriptedNetwork::fail_cut_links() {
+  for (const auto& [channel, queue] : std::exchange(cut_queues_, {})) {
+    if (queue.empty()) continue;
+    ports_.at(std::get<0>(channel))->reset_link(std::get<1>(channel));
+    failures_.insert(channel);
   }
 }
 
@@ -78,10 +113,12 @@ void ScriptedNetwork::deliver_messages() {
   std::vector<std::pair<Channel, std::deque<std::string>>> due;
   std::map<NodeIndex, std::size_t> queued_bytes;
   for (auto& [channel, queue] : queues_) {
-    if (cuts_.contains(channel) ||
-        blocked_receivers_.contains(std::get<1>(channel))) {
+    if (cuts_.contains(channel)) {
+      std::ranges::move(queue, std::back_inserter(cut_queues_[channel]));
+      queue.clear();
       continue;
     }
+    if (blocked_receivers_.contains(std::get<1>(channel))) continue;
     for (const std::string& message : queue) {
       std::size_t& total = queued_bytes[std::get<0>(channel)];
       peak_queued_bytes_ =

@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "rpc/messenger.h"
+#include "scripted/processor_model.h"
 #include "transport/network.h"
 
 namespace twinwarp::scripted {
@@ -35,15 +36,15 @@ class ScriptedNetwork {
 
     // A test changes it to put the node on another machine.
     std::string address;
+    // If set, it gets the node's input, and the cost of its output.
+    ProcessorModel* processor = nullptr;
 
    private:
     ScriptedNetwork& network_;
     NodeIndex index_;
   };
 
-  void attach_node(NodeIndex node, NetworkHandler& handler) {
-    handlers_[node] = &handler;
-  }
+  void attach_node(NodeIndex node, NetworkHandler& handler);
   // The peers that can reach `node` see a link failure.
   void detach_node(NodeIndex node);
 
@@ -56,7 +57,9 @@ class ScriptedNetwork {
   void delay_messages(NodeIndex sender, int step_count) {
     delay_step_counts_[sender] = step_count;
   }
-  void heal_links() { cuts_.clear(); }
+  void heal_links();
+  // Loses the messages that cut links have kept, as a long cut does.
+  void fail_cut_links();
   // Messages and link failures wait for a node that is not receiving.
   void set_receiving(NodeIndex node, bool is_receiving) {
     if (is_receiving) {
@@ -92,6 +95,8 @@ class ScriptedNetwork {
   std::map<NodeIndex, Port*> ports_;
   std::map<NodeIndex, NetworkHandler*> handlers_;
   std::map<Channel, std::deque<std::string>> queues_;
+  // The older messages of cut links, which no step has to visit.
+  std::map<Channel, std::deque<std::string>> cut_queues_;
   std::map<NodeIndex, int> delay_step_counts_;
   int step_ = 0;
   // By the step in which they enter their queues.

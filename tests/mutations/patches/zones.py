@@ -31,8 +31,8 @@ MUTATIONS = [
         "evict_only_blocking_nodes",
         "membership/membership.cc",
         "detector_.mark_failed(index);",
-        "if (!MUTANT || list_blocking_nodes(current, detector_.list_silent_nodes("
-        "context_.get_failure_timeout())).contains(index)) ORIGINAL",
+        "{ auto others = detector_.list_silent_nodes(context_.get_failure_timeout());"
+        "if (!MUTANT || others.contains(index)) ORIGINAL }",
     ),
     Mutation(
         "let_the_tiebreaker_coordinate",
