@@ -64,6 +64,8 @@ class RouteSelector {
 
   void record_call(NodeIndex peer, Lane lane);
   void record_reply(Channel channel);
+  // Discards the unanswered calls and the search for the live lane of `peer`.
+  void forget_silence(NodeIndex peer) { silences_.erase({peer, Lane::kLive}); }
   // The peer has announced `channel` as its detour for `lane`.
   void adopt_detour(Channel channel, Lane lane);
   void tick();

@@ -8,6 +8,7 @@
 #include "control/fenced_command.h"
 #include "control/loss_declaration.h"
 #include "history/codec.h"
+#include "placement/placement.h"
 #include "rpc/retry.h"
 #include "twin/twin_node.h"
 
@@ -25,7 +26,7 @@ LiveTwin::LiveTwin(const NodeContext& context)
           context, state_,
           [this] {
             router_.start_epoch();
-            update_shared_peers();
+            update_routes();
           },
           [this] {
             const NodeIndex coordinator =
@@ -37,7 +38,7 @@ LiveTwin::LiveTwin(const NodeContext& context)
             source_reports_.start_epoch();
             router_.run_retries();
           }) {
-  update_shared_peers();
+  update_routes();
   // The tails on this disk may have yet to pass the switch from this revision.
   if (has_started()) context.get_model_at(state_.replicas.get_commit_time());
   if (context.voters.contains_node(context.get_index())) {
@@ -45,8 +46,13 @@ LiveTwin::LiveTwin(const NodeContext& context)
   }
 }
 
-// Commit waits for a link between two voters, and for one to a parent.
-void LiveTwin::update_shared_peers() {
+void LiveTwin::update_routes() {
+  // Every node has called an absent voter, and would report it on its return.
+  for (const NodeIndex voter : context_.voters) {
+    if (!is_participant(state_.view.configuration, voter))
+      context_.messenger.get_routes().forget_silence(voter);
+  }
+  // Commit waits for a link between two voters, and for one to a parent.
   if (context_.voters.contains_node(context_.get_index())) return;
   std::set<NodeIndex> peers(context_.voters.begin(), context_.voters.end());
   for (const NodeIndex parent : state_.tree.get_position().parents)

@@ -113,7 +113,8 @@ class LiveTwin : public TwinService {
   Messenger& get_messenger() override { return context_.messenger; }
 
  private:
-  void update_shared_peers();
+  // Runs at the start of an epoch, while the view still has the last one.
+  void update_routes();
   template <typename Request>
   void send_command(const Request& request, StatusCallback done,
                     RequestCheck check_awaited);

@@ -31,8 +31,13 @@ MUTATIONS = [
         "evict_only_blocking_nodes",
         "membership/membership.cc",
         "detector_.mark_failed(index);",
-        "{ auto others = detector_.list_silent_nodes(context_.get_failure_timeout());"
-        "if (!MUTANT || others.contains(index)) ORIGINAL }",
+        "{ bool is_blocking = false;"
+        "for (int lp = 0; MUTANT && lp < current.lps_size(); ++lp) {"
+        "pb::Configuration one; *one.add_lps() = current.lps(lp);"
+        "is_blocking |= std::ranges::count(list_log_members(one, 0), index) > 0 &&"
+        "has_blocked_log(one, detector_.list_silent_nodes("
+        "context_.get_failure_timeout())); }"
+        "if (!MUTANT || is_blocking) ORIGINAL }",
     ),
     Mutation(
         "let_the_tiebreaker_coordinate",
