@@ -56,6 +56,14 @@ VoterTable::VoterTable(TwinService& twin, const Clock& clock, TableStore& store)
   repair_rows("");
 }
 
+// A second connection from every node would cost each voter seconds of
+// handshakes. Between voters, the live lane is left to consensus.
+Lane VoterTable::get_request_lane() const {
+  return VoterSet(twin_.get_genesis()).contains_node(twin_.get_node_index())
+             ? Lane::kBulk
+             : Lane::kLive;
+}
+
 void VoterTable::write_rows(const pb::TableRows& rows, Duration timeout,
                             const StatusCallback& done) {
   run_with_retries<pb::Empty>(
@@ -63,7 +71,7 @@ void VoterTable::write_rows(const pb::TableRows& rows, Duration timeout,
       RetrySchedule(kTableRetryPolicy, tasks_.get_running_time() + timeout),
       [this, rows](Duration remaining_time, int,
                    const Callback<pb::Empty>& finish) {
-        call_voters<pb::Empty>(twin_, Lane::kLive, rows,
+        call_voters<pb::Empty>(twin_, get_request_lane(), rows,
                                std::min(remaining_time, kTableCallTimeout),
                                QuorumRule::kMajority,
                                [finish](const absl::Status& status) {
@@ -116,7 +124,7 @@ void VoterTable::read_window(const std::string& begin, const std::string& end,
 
 void VoterTable::copy_rows(const std::string& begin, const std::string& end,
                            const StatusCallback& done) {
-  copy_window(Lane::kLive, begin, end,
+  copy_window(get_request_lane(), begin, end,
               [this, end, done](const absl::StatusOr<std::string>& next) {
                 if (!next.ok() || *next == end) return done(next.status());
                 copy_rows(*next, end, done);

@@ -12,10 +12,6 @@ namespace twinwarp {
 // A sorted table of which each voter has a copy. A row is never deleted, and
 // its version only grows, so copies merge in any order. All calls and callbacks
 // are on the protocol thread. See journal/tokens-and-audit-log.md.
-//
-// write_rows and copy_rows are for a few rows. They use the live lane, because
-// a second connection from every node would cost each voter seconds of
-// handshakes.
 class VoterTable {
  public:
   // Must be constructed before `twin` handles a message.
@@ -43,6 +39,8 @@ class VoterTable {
                  const StatusCallback& done);
 
  private:
+  // For write_rows and copy_rows, which usually transfer a few rows.
+  Lane get_request_lane() const;
   // Like copy_rows for the first window. Returns its end.
   void copy_window(Lane lane, const std::string& begin, const std::string& end,
                    const Callback<std::string>& done);

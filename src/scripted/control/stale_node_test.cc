@@ -220,7 +220,8 @@ TEST_F(StaleNodeTest, AFormerRetentionDoesNotHideMissingSegments) {
   cluster.get_network().observe_messages<pb::UpdateBatch>(
       [&](const pb::UpdateBatch& batch) {
         for (const pb::NodeUpdate& update : batch.updates()) {
-          for (const pb::Report& report : update.reports()) {
+          const auto content = parse_message<pb::NodeUpdate>(update.content());
+          for (const pb::Report& report : content.reports()) {
             if (update.node() == kReturningNode && report.wave() > 0 &&
                 !first_count)
               first_count = report.missing_segment_count();
