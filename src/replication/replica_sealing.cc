@@ -42,7 +42,8 @@ std::size_t ReplicaStore::get_span_bytes() const {
   std::size_t bytes = 0;
   for (const LpIndex lp : known_lps_) {
     if (!replicas_[lp]) continue;
-    for (const pb::Span& span : replicas_[lp]->spans) bytes += span.ByteSizeLong();
+    for (const pb::Span& span : replicas_[lp]->spans)
+      bytes += span.ByteSizeLong();
   }
   return bytes;
 }

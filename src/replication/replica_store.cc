@@ -171,9 +171,8 @@ void ReplicaStore::start_log(LpIndex lp, Time commit_time, std::string tail) {
 }
 
 std::size_t ReplicaStore::limit_memory() {
-  tail_memory_.pack_excess(
-      reading_count_, get_commit_time(),
-      [](std::size_t index) { return index % 2 == 1; });
+  tail_memory_.pack_excess(reading_count_, get_commit_time(),
+                           [](std::size_t index) { return index % 2 == 1; });
   return tail_memory_.get_used_bytes(reading_count_);
 }
 

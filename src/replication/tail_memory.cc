@@ -61,8 +61,9 @@ Storage* TailMemory::find_spill_storage() const {
                                                            : &context_.storage;
 }
 
-void TailMemory::pack_excess(std::size_t reading_count, Time commit_time,
-                             absl::FunctionRef<bool(std::size_t)> is_being_copied) {
+void TailMemory::pack_excess(
+    std::size_t reading_count, Time commit_time,
+    absl::FunctionRef<bool(std::size_t)> is_being_copied) {
   limit_caches();
   // Packing costs CPU time, so only the excess is packed. Once most readings
   // are packed in the end, a lower limit adds little to the cost.
@@ -108,7 +109,7 @@ void TailMemory::pack_excess(std::size_t reading_count, Time commit_time,
       ++visited_count;
       const auto packed = tail->readings.pack_through(
           packs_uncommitted || is_being_copied(next_index_) ? kMaxTime
-                                                         : commit_time,
+                                                            : commit_time,
           chunk_allowance, storage);
       tail->changes.pack_through(commit_time, min_chunk_bytes, weight_allowance,
                                  storage);
