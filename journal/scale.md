@@ -103,3 +103,8 @@ agreed on no coordinator, and still did not when the run ended 90 s later. **So 
 
 The same schedule ran on 160 machines first, at 75d57a47 with the fewer waves. The lag reached 4.1 s under churn, 5.9 s after two machines were destroyed, 5.0 s at the cut of a zone and 8.9 s at its return.
 It then stayed near 1 s. Over 35 what-ifs ran at once, and restarted forever because loading a fork outlasted their timeout; that is fixed. The checker's audit did not finish, because its query of the whole plant timed out for 180 s.
+
+## 500 again
+
+**Question.** A model of the voters' cores now shows bounded work at 500 nodes, but it assumes the cost of a packet and of a handshake, and has no what-ifs, disks or stalls of hosts.
+Does the same schedule now pass on machines, with a finished audit? 160 machines did not show the failure, so this needs the size at which it occurred.
