@@ -479,6 +479,7 @@ struct alignas(kCacheLineSize) ObjectSummary {
   double second_shape = 0;
   std::uint32_t capacity = 0;
   std::uint8_t distribution_kind = 0;
+  ObjectType type = ObjectType::kStation;
   Profile live_profile = Profile::kGeneral;
   Profile forecast_profile = Profile::kGeneral;
 };

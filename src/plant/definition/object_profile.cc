@@ -44,6 +44,7 @@ void summarize_objects(PlantDefinition& plant) {
          .second_shape = process_time.second_shape,
          .capacity = object.parameters.capacity,
          .distribution_kind = static_cast<std::uint8_t>(process_time.kind),
+         .type = object.type,
          .live_profile = select_profile(object, true),
          .forecast_profile = select_profile(object, false)});
   }

@@ -42,7 +42,9 @@ void receive_part(AnyStep auto& step, const Event& event,
                   .arrival_time = event.send_time,
                   .packed_history = message.number,
                   .high_exit_marks = message.high_exit_marks};
-  if (step.get_core().has_tracking_flag(kHasAnnouncedParts)) [[unlikely]] {
+  if (step.get_core().has_tracking_flag(kHasAnnouncedParts) &&
+      step.get_view().template count_records<InTransitRecord>() > 0)
+      [[unlikely]] {
     // Passing a copy keeps `arrival` in registers.
     Slot announced = arrival;
     apply_announcement(step, announced);

@@ -4,6 +4,9 @@
 // all of its parts are in transit. Totals only rise, so in the KPIs as much of
 // its later starved time counts as working.
 
+#include <algorithm>
+
+#include "plant/flow/transfer_pauses.h"
 #include "plant/state/step.h"
 #include "plant/tracking/tracking_records.h"
 
@@ -30,11 +33,36 @@ InTransitRecord create_transit_record(const Slot& arrival);
 std::uint32_t encode_transit_key(const Part& part);
 Slot decode_transit_record(std::uint32_t key, const InTransitRecord& record);
 
-// Called when a part that has entered a transfer at `send_time` arrives.
-void record_transit_time(Step& step, Time send_time);
-
 // Returns how much of `starved_time`, the object's total, counts as working.
-Duration compute_transit_working_time(const StateView& state,
-                                      Duration starved_time);
+inline Duration compute_transit_working_time(const TransitTimeRecord& record,
+                                             Duration starved_time) {
+  return std::min(record.transit_time,
+                  record.working_time + starved_time - record.starved_time);
+}
+
+inline Duration compute_transit_working_time(const StateView& state,
+                                             Duration starved_time) {
+  return compute_transit_working_time(state.copy_record<TransitTimeRecord>(),
+                                      starved_time);
+}
+
+// Called when a part that has entered a transfer at `send_time` arrives.
+void record_transit_time(AnyStep auto& step, Time send_time) {
+  const Time now = step.get_time();
+  const Duration running_time =
+      now - send_time - sum_transfer_pauses(step.get_view(), send_time, now);
+  const Duration starved_time =
+      step.get_core()
+          .activity_times[static_cast<std::size_t>(Activity::kStarved)];
+  if (const auto* const expected =
+          step.get_view().template find_record<ExpectedArrivalRecord>();
+      expected != nullptr && expected->part_count > 0)
+    --step.modify_record(expected).part_count;
+  auto& record = step.template upsert_record<TransitTimeRecord>();
+  record.working_time = compute_transit_working_time(record, starved_time);
+  record.transit_time +=
+      std::min(running_time, starved_time - record.starved_time);
+  record.starved_time = starved_time;
+}
 
 }  // namespace twinwarp::plant

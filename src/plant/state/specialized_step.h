@@ -54,10 +54,10 @@ class SpecializedStep : public BasicStep<kProfile, Context> {
                                                      kPossibleConditions);
   }
   bool has_type(ObjectType type) const {
-    return allows_type(kProfile, type) && get_object().type == type;
+    return allows_type(kProfile, type) && summary_.type == type;
   }
   bool is_station() const {
-    return kHasSpecialRules ? plant::is_station(get_object().type)
+    return kHasSpecialRules ? plant::is_station(summary_.type)
                             : kProfile == Profile::kLinearStation;
   }
 
