@@ -366,9 +366,16 @@ std::vector<NodeIndex> BaselineDirectory::exclude_awaited_nodes(
 
 std::vector<NodeIndex> BaselineDirectory::prefer_unused_nodes(
     std::vector<NodeIndex> nodes) const {
-  const std::map<NodeIndex, CacheLoad> loads = measure_cache_loads();
-  if (loads.size() < eligible_nodes_.size())
-    std::erase_if(nodes, [&](NodeIndex node) { return loads.contains(node); });
+  std::map<NodeIndex, CacheLoad> loads = measure_cache_loads();
+  const auto has_first_baseline = [&](NodeIndex node) {
+    return loads[node].has_first_baseline;
+  };
+  if (4 * std::ranges::count_if(eligible_nodes_, has_first_baseline) <=
+      3 * std::ssize(eligible_nodes_)) {
+    std::erase_if(nodes, has_first_baseline);
+  }
+  std::ranges::stable_sort(
+      nodes, {}, [&](NodeIndex node) { return loads[node].awaited_bytes > 0; });
   return nodes;
 }
 
@@ -410,6 +417,9 @@ BaselineDirectory::measure_cache_loads() const {
     for (const NodeIndex node : nodes) {
       CacheLoad& load = loads[node];
       load.penalty += kUsedBaselinePenalty / static_cast<double>(nodes.size());
+      load.has_first_baseline |=
+          entry->id.seed() - context_.twin.get_genesis().seed() <
+          kInitialReplicationCount;
       if (entry->demand > 0) load.awaited_bytes += size_bytes;
       if (entry->demand > 0 || node == *nodes.begin())
         load.current_bytes += size_bytes;

@@ -122,8 +122,9 @@ class BaselineDirectory : public RunProducer {
   // wait.
   std::vector<NodeIndex> exclude_awaited_nodes(
       std::vector<NodeIndex> nodes) const;
-  // Returns `nodes` without those that have, record or receive a current
-  // baseline, unless all nodes of the cluster do.
+  // Returns `nodes` without those that the first replications of other requests
+  // need, unless that is most of the cluster. Those without an awaited baseline
+  // come first.
   std::vector<NodeIndex> prefer_unused_nodes(
       std::vector<NodeIndex> nodes) const;
 
@@ -154,6 +155,8 @@ class BaselineDirectory : public RunProducer {
   // The baselines that one node has, records or receives.
   struct CacheLoad {
     double penalty = 1;
+    // One of those with which every request of the default seed starts.
+    bool has_first_baseline = false;
     // Of those for which runs wait, and with one copy of each current one.
     std::size_t awaited_bytes = 0;
     std::size_t current_bytes = 0;
