@@ -18,7 +18,7 @@ constexpr std::uint32_t kMaxRestartCount = 3;
 constexpr std::int64_t kMaxLoopEventCount = 1024;
 // The cache misses of this many deliveries overlap.
 constexpr std::size_t kDeliveryBatchSize = 64;
-constexpr std::size_t kPrefetchedInputCount = 12;
+constexpr std::size_t kPrefetchedInputCount = 24;
 constexpr std::size_t kMinStateChunkSize = std::size_t{32} << 10;
 constexpr std::size_t kMaxStateChunkSize = std::size_t{2} << 20;
 
@@ -139,11 +139,7 @@ inline void TiledEngine::Implementation::push_event(const Event& event,
 void TiledEngine::Implementation::deliver_outbox() {
   const auto get_group = [&](const Event& event) -> Group& {
     if (groups_.size() == 1) return groups_[0];
-    // The sender's Object is in the cache.
-    const TileIndex tile = event.sender == event.receiver
-                               ? objects_[event.sender].tile
-                               : object_tiles_[event.receiver];
-    return groups_[headers_[tile].group];
+    return groups_[headers_[object_tiles_[event.receiver]].group];
   };
   if (entered_group_ == nullptr) {
     for (const Event& event : loop_.get_outbox()) {
@@ -202,7 +198,7 @@ void TiledEngine::Implementation::assign_groups(bool is_single_group) {
     auto& group = root_groups[is_single_group ? 0 : tile_sets_.find_set(tile)];
     if (!group) {
       group = groups_.size();
-      groups_.emplace_back();
+      groups_.emplace_back().first_tile = tile;
     }
     headers_[tile].group = *group;
     std::ranges::copy(tiles_[tile].objects,
@@ -249,13 +245,19 @@ void TiledEngine::Implementation::enter_group(Group& group) {
     return enter_large_group(group);
   group.fill_window(window_end_time_, loop_);
   if (objects_.size() < kMinPrefetchedObjectCount) return;
-  const auto next_groups = std::span(groups_).subspan(group_index_ + 1);
-  const auto next = std::ranges::find_if(next_groups, [&](const Group& other) {
-    return other.earliest_time <= window_end_time_;
-  });
+  const auto find_due_group = [&](auto first) {
+    return std::find_if(first, groups_.end(), [&](const Group& other) {
+      return other.earliest_time <= window_end_time_;
+    });
+  };
+  const auto next = find_due_group(groups_.begin() + group_index_ + 1);
   loop_.set_upcoming_objects({});
-  if (next == next_groups.end()) return;
-  if (next + 1 != next_groups.end()) __builtin_prefetch(next[1].objects.data());
+  if (next == groups_.end()) return;
+  if (const auto later = find_due_group(next + 1); later != groups_.end()) {
+    __builtin_prefetch(later->objects.data());
+    if (recording_ != nullptr)
+      prefetch_bytes<2 * kCacheLineSize>(&tiles_[later->first_tile].is_open);
+  }
   for (const Event& event : next->events) __builtin_prefetch(&event);
   for (const ObjectIndex object :
        absl::MakeSpan(next->objects)
@@ -264,13 +266,16 @@ void TiledEngine::Implementation::enter_group(Group& group) {
   }
   loop_.set_upcoming_objects(next->objects);
   if (recording_ == nullptr) return;
-  const TileIndex index = object_tiles_[next->objects[0]];
-  if (!headers_[index].is_active) loop_.set_upcoming_objects({});
-  const Tile& tile = tiles_[index];
-  for (const Event& input :
-       absl::MakeSpan(tile.recorded_inputs)
-           .subspan(tile.next_input, kPrefetchedInputCount)) {
-    __builtin_prefetch(&input);
+  if (!headers_[next->first_tile].is_active) loop_.set_upcoming_objects({});
+  const auto list_next_inputs = [&](const Group& receiver) {
+    const Tile& tile = tiles_[receiver.first_tile];
+    return absl::MakeSpan(tile.recorded_inputs)
+        .subspan(tile.next_input, kPrefetchedInputCount);
+  };
+  for (const Event& input : list_next_inputs(*next)) __builtin_prefetch(&input);
+  for (const Event& input : list_next_inputs(group)) {
+    if (!input.is_reading())
+      __builtin_prefetch(&first_simulated_sends_[input.sender]);
   }
 }
 

@@ -102,6 +102,7 @@ class TiledEngine::Implementation {
 
   struct Group : EventList {
     std::vector<ObjectIndex> objects;
+    TileIndex first_tile = 0;
     // Of a large group: the events that the batches of its last window had.
     std::size_t batched_event_count = 0;
   };
