@@ -59,9 +59,15 @@ void PeerMonitor::replace_connections() {
     return;
   }
   for (const pb::Member& member : configuration_.members()) {
-    if (member.index() != context_.get_index()) {
-      context_.messenger.reset_link(member.index());
-    }
+    const NodeIndex peer = member.index();
+    context_.messenger.get_routes().forget_silence(peer);
+    // The requests to join have renewed the only lane that such a voter needs.
+    // A whole zone would repeat its handshakes just as the epoch starts.
+    const bool is_dedicated_voter =
+        context_.voters.contains_node(peer) &&
+        list_replica_lps(configuration_, peer).empty();
+    if (peer != context_.get_index() && !is_dedicated_voter)
+      context_.messenger.reset_link(peer);
   }
 }
 
