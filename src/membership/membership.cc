@@ -143,6 +143,20 @@ std::vector<pb::Member> Membership::finish_health_check(
     bool ignores_quarantine) {
   TWINWARP_CHECK(check_start_time_.has_value());
   const Time now = context_.get_running_time();
+  // The timeouts of a zone's nodes end one after another, and the last ones
+  // would cost another epoch.
+  if (std::cmp_greater(
+          std::ranges::count_if(
+              detector_.list_suspects(),
+              [this](NodeIndex index) { return detector_.has_failed(index); }),
+          kMaxFaultCount)) {
+    for (const NodeIndex silent :
+         detector_.list_silent_nodes(context_.get_silence_timeout())) {
+      if (detector_.get_probe(silent).reply_time <
+          nodes_.at(silent).demotion_time)
+        detector_.mark_failed(silent);
+    }
+  }
   const std::optional<NodeIndex> disconnected = find_disconnected_node();
   for (auto& [index, node] : nodes_) {
     const bool may_join = can_join(index, ignores_quarantine);
