@@ -23,7 +23,7 @@ constexpr std::size_t kBlockSizeFactor = 4;
 constexpr std::size_t kMaxBlockEntryCount = 16'384;
 // A segment with more has mostly readings, which a block would not shrink.
 constexpr std::size_t kMaxSourceFrameCount = 16;
-constexpr std::size_t kBlockPartReadingCount = 8192;
+constexpr std::size_t kBlockPartReadingCount = 4096;
 
 // Returns nothing for a link, a span, a block or a large segment.
 std::optional<Segment> decode_source(const std::string& encoded) {

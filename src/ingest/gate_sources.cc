@@ -10,7 +10,10 @@
 namespace twinwarp {
 namespace {
 
-constexpr char kGateSourcePrefix = 'o';
+constexpr char kUnpagedBindingPrefix = 'o';
+constexpr char kBindingPagePrefix = 'O';
+// A change rewrites its page, and each page becomes a file.
+constexpr std::size_t kBindingsPerPage = 256;
 constexpr Duration kGateFlushInterval = 250 * kMillisecond;
 
 }  // namespace
@@ -18,11 +21,25 @@ constexpr Duration kGateFlushInterval = 250 * kMillisecond;
 GateSources::GateSources(const NodeContext& context, const ClusterView& view)
     : context_(context), view_(view) {
   context.storage.scan(
-      encode_key(kGateSourcePrefix, {}), get_prefix_end(kGateSourcePrefix),
-      [this](std::string_view, std::string_view value) {
-        merge_entry(parse_message<pb::GateBindings::Entry>(value));
+      encode_key(kBindingPagePrefix, {}), get_prefix_end(kBindingPagePrefix),
+      [this](std::string_view key, std::string_view value) {
+        const auto page = parse_message<pb::GateBindings>(value);
+        for (const pb::GateBindings::Entry& entry : page.entries()) {
+          if (!merge_entry(entry)) continue;
+          bindings_.at(entry.sensor()).page_number = decode_key(key);
+          pages_[decode_key(key)].push_back(entry.sensor());
+        }
         return true;
       });
+  context.storage.scan(encode_key(kUnpagedBindingPrefix, {}),
+                       get_prefix_end(kUnpagedBindingPrefix),
+                       [this](std::string_view, std::string_view value) {
+                         const auto entry =
+                             parse_message<pb::GateBindings::Entry>(value);
+                         if (merge_entry(entry))
+                           unpaged_sensors_.insert(entry.sensor());
+                         return true;
+                       });
   context.messenger.register_receiver<pb::GateBindings>(
       [this](Peer, pb::GateBindings& message) {
         for (const pb::GateBindings::Entry& entry : message.entries()) {
@@ -68,11 +85,31 @@ void GateSources::tick() {
 void GateSources::store_bindings() {
   if (unstored_sensors_.empty()) return;
   WriteBatch batch;
-  for (const SensorIndex sensor : std::exchange(unstored_sensors_, {})) {
-    batch.put(encode_key(kGateSourcePrefix, {sensor}),
-              bindings_.at(sensor).entry.SerializeAsString());
+  if (!unpaged_sensors_.empty()) {
+    unstored_sensors_.merge(std::exchange(unpaged_sensors_, {}));
+    batch.erase_range(encode_key(kUnpagedBindingPrefix, {}),
+                      get_prefix_end(kUnpagedBindingPrefix));
+  }
+  std::set<std::uint64_t> page_numbers;
+  for (const SensorIndex sensor : std::exchange(unstored_sensors_, {}))
+    page_numbers.insert(assign_page(sensor));
+  for (const std::uint64_t number : page_numbers) {
+    pb::GateBindings page;
+    for (const SensorIndex sensor : pages_.at(number))
+      *page.add_entries() = bindings_.at(sensor).entry;
+    batch.put(encode_key(kBindingPagePrefix, {number}),
+              page.SerializeAsString());
   }
   context_.storage.write(std::move(batch), {});
+}
+
+std::uint64_t GateSources::assign_page(SensorIndex sensor) {
+  std::optional<std::uint64_t>& number = bindings_.at(sensor).page_number;
+  if (number) return *number;
+  number = pages_.empty() ? 0 : pages_.rbegin()->first;
+  if (pages_[*number].size() >= kBindingsPerPage) ++*number;
+  pages_[*number].push_back(sensor);
+  return *number;
 }
 
 ReadingSet GateSources::create_outage_readings(
@@ -120,7 +157,8 @@ bool GateSources::merge_entry(const pb::GateBindings::Entry& entry) {
   if (!context_.model.is_known_sensor(entry.sensor())) return false;
   Binding& binding = bindings_[entry.sensor()];
   if (entry.time() <= binding.last_time) return false;
-  binding = {entry, entry.time()};
+  binding.entry = entry;
+  binding.last_time = entry.time();
   return true;
 }
 

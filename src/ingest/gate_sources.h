@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
@@ -43,16 +44,24 @@ class GateSources {
     pb::GateBindings::Entry entry;
     // Of the newest reading that this node knows.
     Time last_time = kMinTime;
+    // The key in pages_, once it has been stored.
+    std::optional<std::uint64_t> page_number;
   };
 
   // Returns whether `entry` replaced an older one.
   bool merge_entry(const pb::GateBindings::Entry& entry);
   void send_bindings(const std::set<SensorIndex>& sensors, Lane lane) const;
   void store_bindings();
+  // Adds `sensor` to the last page unless it has one.
+  std::uint64_t assign_page(SensorIndex sensor);
 
   const NodeContext& context_;
   const ClusterView& view_;
   std::map<SensorIndex, Binding> bindings_;
+  // The sensors in each stored value.
+  std::map<std::uint64_t, std::vector<SensorIndex>> pages_;
+  // Those that an earlier format has stored, each under its own key.
+  std::set<SensorIndex> unpaged_sensors_;
   std::set<SensorIndex> unstored_sensors_;
   std::set<SensorIndex> unsent_sensors_;
   Time next_flush_time_ = 0;

@@ -20,7 +20,6 @@ using nlohmann::json;
 constexpr const char* kManifestFile = "manifest.json";
 constexpr const char* kGenesisFile = "genesis";
 constexpr const char* kSeriesClaimsFile = "series-claims";
-constexpr SegmentIndex kIndexesPerDirectory = 1000;
 
 absl::Status create_damage_error(const fs::path& path) {
   return absl::DataLossError(
@@ -131,43 +130,6 @@ json BackupArchive::describe_intervals() const {
         format_duration(times.retention.value_or(0));
   }
   return description;
-}
-
-pb::BackupFile BackupArchive::create_empty_file(SegmentIndex index) const {
-  pb::BackupFile file;
-  file.set_cluster_id(genesis.cluster_id());
-  file.set_index(index);
-  return file;
-}
-
-absl::Status BackupArchive::create_missing_error(SegmentId id) const {
-  return absl::DataLossError(fmt::format(
-      "the backup lacks segment {} of LP {}: \"{}\" is missing or outdated",
-      id.index, id.lp, get_file_path(id).string()));
-}
-
-fs::path BackupArchive::get_file_path(SegmentId id) const {
-  return directory / fmt::format("segments/{}/{}-{}",
-                                 id.index / kIndexesPerDirectory, id.index,
-                                 id.lp / kGroupSize);
-}
-
-absl::StatusOr<pb::BackupFile> BackupArchive::read_segments(
-    SegmentId id) const {
-  pb::BackupFile file;
-  const fs::path path = get_file_path(id);
-  if (!fs::exists(path)) return create_empty_file(id.index);
-  TWINWARP_RETURN_IF_ERROR(read_backup_message(path, file));
-  if (file.cluster_id() != genesis.cluster_id() || file.index() != id.index) {
-    return absl::FailedPreconditionError(fmt::format(
-        "\"{}\" belongs to another backup or has been renamed", path.string()));
-  }
-  return file;
-}
-
-absl::Status BackupArchive::write_segments(SegmentId id,
-                                           const pb::BackupFile& file) const {
-  return write_backup_message(get_file_path(id), file);
 }
 
 absl::StatusOr<pb::SeriesClaims> BackupArchive::read_series_claims() const {

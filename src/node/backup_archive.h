@@ -37,8 +37,9 @@ absl::Status write_backup_message(const std::filesystem::path& path,
 absl::Status read_backup_message(const std::filesystem::path& path,
                                  google::protobuf::MessageLite& message);
 
-// The files of a backup directory; docs/operations.md lists them. A file
-// changes only by an atomic replacement that extends its history. Thread-safe.
+// The files of a backup directory, other than its BackupSegmentFiles;
+// docs/operations.md lists them. A file changes only by an atomic replacement
+// that extends its history. Thread-safe.
 struct BackupArchive {
   // The number of consecutive LPs that share a file.
   static constexpr LpIndex kGroupSize = 64;
@@ -59,15 +60,6 @@ struct BackupArchive {
   void begin_interval(Time time);
   // Returns first_time, last_time and earlier_intervals.
   nlohmann::json describe_intervals() const;
-
-  pb::BackupFile create_empty_file(SegmentIndex index) const;
-  // These address the file that has, or would have, the segment `id`.
-  std::filesystem::path get_file_path(SegmentId id) const;
-  absl::Status create_missing_error(SegmentId id) const;
-  // Returns a file without entries if there is none, and kDataLoss for a
-  // damaged one.
-  absl::StatusOr<pb::BackupFile> read_segments(SegmentId id) const;
-  absl::Status write_segments(SegmentId id, const pb::BackupFile& file) const;
 
   // Returns no claims if the file is absent.
   absl::StatusOr<pb::SeriesClaims> read_series_claims() const;

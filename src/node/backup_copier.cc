@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <atomic>
 #include <chrono>
+#include <future>
 #include <utility>
 
 #include "base/record_codec.h"
@@ -18,10 +19,8 @@ namespace {
 constexpr int kConnectionCount = 4;
 // Keeps the duration of a run independent of the backup's size.
 constexpr std::uintmax_t kMaxVerifiedBytes = std::uintmax_t{1} << 30;
-constexpr int kMaxStepFactor = 64;
+constexpr int kMaxStepFactor = 256;
 constexpr std::chrono::seconds kTargetStepDuration{1};
-constexpr std::size_t kMaxPendingWriteCount = 64;
-constexpr std::size_t kMaxPendingWriteBytes = 16 << 20;
 constexpr std::uint32_t kFirstFormatWithSpans = 4;
 // The least number of segments of each LP between two updates of the manifest.
 constexpr int kSegmentsPerStep = 20;
@@ -39,6 +38,11 @@ absl::Status fetch_cluster_entry(RetryingClient& client, bool allows_span,
   }
   entry.set_segment(std::move(body));
   return absl::OkStatus();
+}
+
+// Whether one block, and one pack, may have both.
+bool is_in_same_file(SegmentIndex index, std::optional<SegmentIndex> other) {
+  return other && index / kSegmentsPerFile == *other / kSegmentsPerFile;
 }
 
 }  // namespace
@@ -94,7 +98,7 @@ absl::Status BackupCopier::copy_history(Time time, Time last_time,
     // The syncs of the manifest would otherwise dominate for a small plant.
     const bool is_short =
         std::chrono::steady_clock::now() - start_time < kTargetStepDuration;
-    step_length = std::clamp(is_short ? 2 * step_length : step_length / 2,
+    step_length = std::clamp(is_short ? 4 * step_length : step_length / 2,
                              min_step_length, kMaxStepFactor * min_step_length);
   } while (time < last_time);
   return absl::OkStatus();
@@ -102,11 +106,12 @@ absl::Status BackupCopier::copy_history(Time time, Time last_time,
 
 absl::Status BackupCopier::copy_step(BackupInterval interval, Time end_time) {
   // A step that failed may have left some.
-  TWINWARP_RETURN_IF_ERROR(finish_writes());
+  TWINWARP_RETURN_IF_ERROR(files_.finish_writes());
   // No entry of a new interval may depend on a span in an earlier file.
   if (interval.first_time == interval.last_time) ranges_.clear();
   const auto [first_index, last_index] =
       layout_.find_index_range(interval.last_time, end_time);
+  if (!first_copied_index_) first_copied_index_ = first_index;
   for (SegmentId id = {0, first_index}; id.index <= last_index; ++id.index) {
     for (id.lp = 0; id.lp < cluster_.lp_count;
          id.lp += BackupArchive::kGroupSize) {
@@ -114,7 +119,7 @@ absl::Status BackupCopier::copy_step(BackupInterval interval, Time end_time) {
           update_file(id, {interval.first_time, end_time}, interval.last_time));
     }
   }
-  return finish_writes();
+  return files_.finish_writes();
 }
 
 absl::Status BackupCopier::repair_files(BackupArchive& archive) {
@@ -133,17 +138,18 @@ absl::Status BackupCopier::repair_files(BackupArchive& archive) {
         archive.next_verified_index = id.index + 1;
       }
       // A new entry may have a shorter block than the one that it replaces.
-      const bool follows_change =
-          changed_index_ &&
-          id.index / kSegmentsPerFile == *changed_index_ / kSegmentsPerFile;
+      const bool follows_change = is_in_same_file(id.index, changed_index_);
       if (!reads_files && !follows_change) ranges_.clear();
       for (id.lp = 0; id.lp < cluster_.lp_count;
            id.lp += BackupArchive::kGroupSize) {
-        std::error_code error;
-        const std::uintmax_t size = file_size(archive.get_file_path(id), error);
-        if (!error && !reads_files && !follows_change) continue;
-        if (!error && reads_files) verified_bytes += size;
-        if (error && !follows_change) {
+        const std::optional<std::uintmax_t> size = files_.find_stored_size(id);
+        // This run may have replaced a lost pack by one with only new history.
+        const bool is_new_pack =
+            is_in_same_file(id.index, first_copied_index_) &&
+            files_.is_packed(id);
+        if (size && !reads_files && !follows_change && !is_new_pack) continue;
+        if (size && reads_files) verified_bytes += *size;
+        if (!size && !follows_change) {
           // If this run is interrupted, the next one reads those later files.
           BackupArchive interrupted = archive;
           interrupted.next_verified_index = id.index;
@@ -156,10 +162,10 @@ absl::Status BackupCopier::repair_files(BackupArchive& archive) {
             "the new history is copied, but \"{}\" is missing, outdated or "
             "damaged, and its history has expired; replace it by an intact "
             "copy, or start a backup in a new directory",
-            archive.get_file_path(id).string())));
+            files_.get_file_path(id).string())));
       }
     }
-    TWINWARP_RETURN_IF_ERROR(finish_writes());
+    TWINWARP_RETURN_IF_ERROR(files_.finish_writes());
   }
   if (verified_bytes < kMaxVerifiedBytes) archive.next_verified_index = 0;
   return loss;
@@ -167,10 +173,10 @@ absl::Status BackupCopier::repair_files(BackupArchive& archive) {
 
 absl::Status BackupCopier::update_file(SegmentId first, BackupInterval interval,
                                        Time valid_time) {
-  absl::StatusOr<pb::BackupFile> file = cluster_.read_segments(first);
+  absl::StatusOr<pb::BackupFile> file = files_.read_segments(first);
   if (absl::IsDataLoss(file.status())) {
     fmt::print(stderr, "warning: {}\n", std::string(file.status().message()));
-    file = cluster_.create_empty_file(first.index);
+    file = files_.create_empty_file(first.index);
   }
   TWINWARP_RETURN_IF_ERROR(file.status());
   const LpIndex end_lp =
@@ -198,16 +204,7 @@ absl::Status BackupCopier::update_file(SegmentId first, BackupInterval interval,
   if (!has_changed) return absl::OkStatus();
   changed_index_ = first.index;
   TWINWARP_RETURN_IF_ERROR(fetch_entries(missing_lps, *file));
-  if (pending_writes_.size() == kMaxPendingWriteCount ||
-      pending_bytes_ > kMaxPendingWriteBytes) {
-    TWINWARP_RETURN_IF_ERROR(finish_writes());
-  }
-  pending_bytes_ += file->ByteSizeLong();
-  pending_writes_.push_back(
-      std::async(std::launch::async, [this, first, file = *std::move(file)] {
-        return cluster_.write_segments(first, file);
-      }));
-  return absl::OkStatus();
+  return files_.write_segments(first, *std::move(file));
 }
 
 bool BackupCopier::accept_entry(SegmentId id,
@@ -249,14 +246,6 @@ absl::Status BackupCopier::fetch_entries(const std::vector<LpIndex>& lps,
                    /*is_fetched=*/true};
   }
   return absl::OkStatus();
-}
-
-absl::Status BackupCopier::finish_writes() {
-  pending_bytes_ = 0;
-  absl::Status status;
-  for (auto& write : std::exchange(pending_writes_, {}))
-    status.Update(write.get());
-  return status;
 }
 
 }  // namespace twinwarp

@@ -1,14 +1,13 @@
 #pragma once
 
 #include <functional>
-#include <future>
 #include <map>
 #include <optional>
 #include <string>
 #include <vector>
 
 #include "client/http_client.h"
-#include "node/backup_archive.h"
+#include "node/backup_segment_files.h"
 
 namespace twinwarp {
 
@@ -74,7 +73,6 @@ class BackupCopier {
   bool accept_entry(SegmentId id, const pb::BackupFile::Entry& entry);
   absl::Status fetch_entries(const std::vector<LpIndex>& lps,
                              pb::BackupFile& file);
-  absl::Status finish_writes();
 
   const BackupArchive cluster_;
   const SegmentLayout layout_;
@@ -82,9 +80,9 @@ class BackupCopier {
   std::map<LpIndex, EntryRange> ranges_;
   // Of the file that was changed last.
   std::optional<SegmentIndex> changed_index_;
-  // Files are written while the next one is fetched, and share their syncs.
-  std::vector<std::future<absl::Status>> pending_writes_;
-  std::size_t pending_bytes_ = 0;
+  // Of the first step.
+  std::optional<SegmentIndex> first_copied_index_;
+  BackupSegmentFiles files_{cluster_};
 };
 
 }  // namespace twinwarp

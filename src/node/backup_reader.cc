@@ -10,13 +10,13 @@ namespace twinwarp {
 absl::StatusOr<Segment> BackupReader::read_tail(LpIndex lp, Time time) {
   const SegmentId id = layout_.find_segment(lp, time);
   TWINWARP_ASSIGN_OR_RETURN(const pb::BackupFile::Entry* entry, read_entry(id));
-  if (entry->end_time() < time) return archive_.create_missing_error(id);
+  if (entry->end_time() < time) return stored_files_.create_missing_error(id);
   SegmentIndex index = id.index;
   while (entry->end_time() != 0 && entry->segment().empty() && index > 0) {
     TWINWARP_ASSIGN_OR_RETURN(entry, read_entry({lp, --index}));
   }
   if (index + entry->later_segment_count() < id.index) {
-    return archive_.create_missing_error({lp, index});
+    return stored_files_.create_missing_error({lp, index});
   }
   return extract_segment(entry->segment(), layout_.get_begin_time(id), time);
 }
@@ -50,7 +50,8 @@ absl::StatusOr<const pb::BackupFile::Entry*> BackupReader::read_entry(
     files_.clear();
   }
   if (!files_.contains(id.index)) {
-    TWINWARP_ASSIGN_OR_RETURN(pb::BackupFile file, archive_.read_segments(id));
+    TWINWARP_ASSIGN_OR_RETURN(pb::BackupFile file,
+                              stored_files_.read_segments(id));
     files_[id.index] = std::move(file);
   }
   return &(*files_[id.index].mutable_entries())[id.lp];

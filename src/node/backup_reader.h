@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "node/backup_archive.h"
+#include "node/backup_segment_files.h"
 
 namespace twinwarp {
 
@@ -28,6 +28,7 @@ class BackupReader {
 
   const BackupArchive& archive_;
   const SegmentLayout layout_;
+  BackupSegmentFiles stored_files_{archive_};
   LpIndex group_ = 0;
   std::map<SegmentIndex, pb::BackupFile> files_;
 };

@@ -260,7 +260,7 @@ class HistoryWriter {
 
   absl::Status write_segment(SegmentId id, SegmentStore& segments) {
     if (file_.index() != id.index || !file_.entries().contains(id.lp)) {
-      TWINWARP_ASSIGN_OR_RETURN(file_, archive_.read_segments(id));
+      TWINWARP_ASSIGN_OR_RETURN(file_, files_.read_segments(id));
     }
     pb::BackupFile::Entry& entry = (*file_.mutable_entries())[id.lp];
     const auto span = spans_.find(id.lp);
@@ -270,7 +270,7 @@ class HistoryWriter {
             span->second.first.index + span->second.entry.later_segment_count();
     if (entry.end_time() < std::min(layout_.get_end_time(id), time_) ||
         (entry.segment().empty() && !is_in_span)) {
-      return archive_.create_missing_error(id);
+      return files_.create_missing_error(id);
     }
     const bool is_tail = id == layout_.find_segment(id.lp, time_);
     if (entry.segment().empty() && !is_tail) return absl::OkStatus();
@@ -317,6 +317,7 @@ class HistoryWriter {
   const Model& model_;
   // Each is stored once its last segment is known.
   std::map<LpIndex, PendingSpan> spans_;
+  BackupSegmentFiles files_{archive_};
   // The file that was read last.
   pb::BackupFile file_;
   pb::LogRecord log_;

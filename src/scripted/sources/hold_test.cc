@@ -2,6 +2,7 @@
 #include "ingest/gate_sources.h"
 #include "scripted/source_fixture.h"
 #include "sources/source_table.h"
+#include "storage/storage_key.h"
 
 namespace twinwarp::scripted {
 namespace {
@@ -212,6 +213,33 @@ TEST_F(HoldTest, ALostHoldIsLoggedOnceAfterARestartOfAllNodes) {
     cluster.stop_nodes(cluster.list_nodes());
     cluster.start_nodes(cluster.list_nodes());
     EXPECT_EQ(count_outages(), 1);
+  }
+}
+
+TEST_F(HoldTest, TheGateBindingOfAnEarlierFormatIsUsedAndMovesIntoAPage) {
+  ScriptedCluster& cluster = start_cluster();
+  send_gate_reading();
+  cluster.stop_nodes(cluster.list_nodes());
+  const std::string key = encode_key('o', {kGateSensor});
+  for (const NodeIndex node : cluster.list_nodes()) {
+    DiskImage& image = cluster.get_disk(node).image;
+    const auto page = image.extract(encode_key('O', {0}));
+    ASSERT_TRUE(page);
+    image[key] = parse_message<pb::GateBindings>(page.mapped())
+                     .entries(0)
+                     .SerializeAsString();
+  }
+  cluster.start_nodes(cluster.list_nodes());
+  EXPECT_EQ(count_outages(), 1);
+
+  ASSERT_TRUE(write_batch(2, {.source = "other",
+                              .readings = {{cluster.get_time() + kSecond,
+                                            kGateSensor}}})
+                  .ok());
+  cluster.run_for(kSecond);
+  for (const NodeIndex node : cluster.list_nodes()) {
+    EXPECT_FALSE(cluster.get_disk(node).image.contains(key));
+    EXPECT_TRUE(cluster.get_disk(node).image.contains(encode_key('O', {0})));
   }
 }
 

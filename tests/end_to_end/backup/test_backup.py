@@ -138,6 +138,12 @@ def flip_byte(path):
     path.write_bytes(contents)
 
 
+def damage_segment(directory, index):
+    """Creates a damaged single file, which takes precedence over the pack."""
+    (directory / "segments/0").mkdir(exist_ok=True)
+    (directory / f"segments/0/{index}-0").write_bytes(b"damaged")
+
+
 def edit_manifest(directory, **changes):
     """Writes the manifest as the formats 1 to 3 have it, without a checksum."""
     path = directory / "manifest.json"
@@ -149,9 +155,9 @@ def edit_manifest(directory, **changes):
 @pytest.mark.parametrize(
     "damage, expected",
     [
-        (lambda root: flip_byte(root / "segments/0/1-1"), '1-1" is damaged'),
+        (lambda root: flip_byte(root / "segments/packs/0-1"), '0-1" is damaged'),
         (lambda root: flip_byte(root / "genesis"), 'genesis" is damaged'),
-        (lambda root: (root / "segments/0/1-0").unlink(), "lacks segment 1 of LP 0"),
+        (lambda root: (root / "segments/packs/0-0").unlink(), "lacks segment 0 of LP 0"),
         (lambda root: (root / "manifest.json").unlink(), "is not a backup"),
         (lambda root: edit_manifest(root, format_version=9), "format_version=9"),
         (lambda root: edit_manifest(root, lp_count=69), "lp_count=69"),

@@ -9,6 +9,7 @@ import pytest
 from end_to_end.backup.test_backup import (
     SECOND,
     create_backup,
+    damage_segment,
     edit_manifest,
     flip_byte,
     get_restore_error,
@@ -119,9 +120,34 @@ def test_backup_replaces_lost_metadata(start_cluster, tmp_path, name):
     assert read_history(restored, *interval) == expected
 
 
+def split_first_pack(cluster, directory):
+    damage_segment(directory, 0)
+    interval = create_backup(cluster, directory)
+    assert not (directory / "segments/packs/0-0").exists()
+    return interval
+
+
+def test_backup_copies_a_lost_pack_again(one_node, start_cluster, tmp_path):
+    commit_counter_readings(one_node)
+    create_backup(one_node, tmp_path)
+    path = tmp_path / "segments/packs/0-0"
+    path.unlink()
+    create_backup(one_node, tmp_path)
+    flip_byte(path)
+    interval = create_backup(one_node, tmp_path)
+    restored = start_cluster(backup=tmp_path, node_count=1)
+    assert read_history(restored, *interval) == read_history(one_node, *interval)
+
+    expire_history(one_node, interval[1])
+    path.unlink()
+    result = attempt_backup(one_node, tmp_path)
+    assert result.returncode == 1 and str(path) in result.stderr
+
+
 def test_backup_copies_lost_files_again(one_node, start_cluster, tmp_path):
     commit_counter_readings(one_node)
     create_backup(one_node, tmp_path)
+    split_first_pack(one_node, tmp_path)
     paths = sorted(tmp_path.glob("segments/0/*"), key=lambda path: int(path.name[:-2]))
     paths[1].unlink()
     flip_byte(paths[2])
@@ -143,7 +169,8 @@ def test_backup_continues_after_a_lost_last_file_near_expiry(start_cluster, tmp_
         *options, "--initial-downtime=30m", plant=PLANT, node_count=1
     )
     cluster.wait_for_commit(time.time_ns())
-    interval = create_backup(cluster, tmp_path)
+    create_backup(cluster, tmp_path)
+    interval = split_first_pack(cluster, tmp_path)
     expected = read_history(cluster, *interval)
     max(tmp_path.glob("segments/0/*")).unlink()
     run_twinwarp("cluster", "set", "--url", cluster.url, "--retention=5m")
@@ -237,7 +264,9 @@ def test_catch_up_history_keeps_its_size(start_cluster, tmp_path):
     cluster.wait_for_commit(time.time_ns())
     first_time, last_time = create_backup(cluster, tmp_path)
     # Its repair must keep the entries of the following files valid.
-    (tmp_path / "segments/0/1-0").unlink()
+    (tmp_path / "segments/packs/0-0").unlink()
+    create_backup(cluster, tmp_path)
+    damage_segment(tmp_path, 1)
     create_backup(cluster, tmp_path)
     restored_time = last_time - 1000 * SECOND
     times = range(restored_time, first_time, -97 * SECOND)

@@ -92,7 +92,7 @@ def test_interrupted_local_restore_can_be_repeated(start_cluster, tmp_path, clea
     backup, directory = tmp_path / "backup", tmp_path / "restored"
     run_twinwarp("backup", "--url", start_cluster(node_count=1).url, "--output", backup)
     # The restore blocks when it opens this file.
-    path = backup / "segments/0/0-0"
+    path = backup / "segments/packs/0-0"
     path.rename(tmp_path / "file")
     os.mkfifo(path)
     command = [BINARY, "cluster", "up", "--backup", backup, "--data-dir", directory]

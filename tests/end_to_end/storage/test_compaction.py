@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 
-from end_to_end.backup.test_backup import SECOND, create_backup
+from end_to_end.backup.test_backup import SECOND, create_backup, damage_segment
 from local_cluster import parse_time, run_twinwarp, run_twinwarp_json, wait_until
 
 OPTIONS = ("--segment-duration=100ms", "--forecast-horizon=0s")
@@ -93,7 +93,7 @@ def test_a_repeated_reading_in_a_block_is_a_duplicate(compacted):
 
 
 def test_a_backup_continues_and_is_repaired_from_blocks(compacted, start_cluster):
-    (compacted.backup / "segments/0/10-0").unlink()
+    damage_segment(compacted.backup, 10)
     create_backup(compacted.cluster, compacted.backup)
     restored = start_cluster(*OPTIONS, backup=compacted.backup, node_count=1)
     compacted.check_answers(restored)
