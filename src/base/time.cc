@@ -8,6 +8,7 @@
 #include <optional>
 
 #include "absl/time/time.h"
+#include "base/time_text.h"
 
 namespace twinwarp {
 
@@ -15,7 +16,6 @@ namespace {
 
 // The date and whole second of "2027-01-08T13:00:00.123456789Z".
 constexpr std::size_t kSecondPrefixSize = 20;
-constexpr std::size_t kFormattedTimeSize = 30;
 
 // Consecutive times of an export or a request mostly share their second, whose
 // conversion takes ten times as long as that of the fraction.
@@ -30,12 +30,26 @@ std::string format_whole_time(Time time) {
                           absl::UTCTimeZone());
 }
 
+// Writes `count` digits, with leading zeros.
+void write_digits(std::uint32_t number, int count, char* output) {
+  for (; count > 0; number /= 10)
+    output[--count] = static_cast<char>('0' + number % 10);
+}
+
 // Returns false for a time near or beyond the ends of the positive range.
 bool cache_second(Time time) {
   if (time < 0 || time > kMaxTime - kSecond) return false;
-  if (const Time second = time - time % kSecond; second != last_second.time) {
-    last_second = {second, format_whole_time(second)};
+  const Time second = time - time % kSecond;
+  if (second == last_second.time) return true;
+  if (second / kHour == last_second.time / kHour) {
+    constexpr std::size_t kMinuteOffset = 14;
+    char* const minute = &last_second.text[kMinuteOffset];
+    write_digits(second % kHour / kMinute, 2, minute);
+    write_digits(second % kMinute / kSecond, 2, minute + 3);
+  } else {
+    last_second.text = format_whole_time(second);
   }
+  last_second.time = second;
   return true;
 }
 
@@ -72,11 +86,23 @@ bool parse_duration_with_days(std::string_view text, absl::Duration& parsed) {
 }  // namespace
 
 std::string format_time(Time time) {
-  if (!cache_second(time)) return format_whole_time(time);
-  std::string text = last_second.text;
-  const fmt::format_int digits(time % kSecond);
-  std::copy_n(digits.data(), digits.size(), &text.back() - digits.size());
+  std::string text(kFormattedTimeSize, '0');
+  write_time(time, text.data());
   return text;
+}
+
+char* write_time(Time time, char* output) {
+  if (cache_second(time)) {
+    std::copy_n(last_second.text.data(), kFormattedTimeSize, output);
+    // Three short dependency chains are faster than one.
+    char* const fraction = output + kSecondPrefixSize;
+    write_digits(time % kSecond / kMillisecond, 3, fraction);
+    write_digits(time % kMillisecond / kMicrosecond, 3, fraction + 3);
+    write_digits(time % kMicrosecond, 3, fraction + 6);
+  } else {
+    format_whole_time(time).copy(output, kFormattedTimeSize);
+  }
+  return output + kFormattedTimeSize;
 }
 
 absl::StatusOr<Time> parse_time(std::string_view text) {

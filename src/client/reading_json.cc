@@ -183,10 +183,10 @@ absl::StatusOr<NamedReading> parse_reading_json(
 }
 
 void append_json_string(std::string& output, std::string_view text) {
-  const bool needs_escapes =
-      std::any_of(text.begin(), text.end(), [](unsigned char character) {
-        return character < ' ' || character == '"' || character == '\\';
-      });
+  // Without an early exit, the loop has no branch to mispredict.
+  bool needs_escapes = false;
+  for (const unsigned char character : text)
+    needs_escapes |= character < ' ' || character == '"' || character == '\\';
   if (needs_escapes) {
     output += nlohmann::json(text).dump();
     return;
@@ -196,15 +196,20 @@ void append_json_string(std::string& output, std::string_view text) {
   output += '"';
 }
 
+char* write_number_json(double number, char* output) {
+  // JSON parsers read "-0" as the integer 0, which has no sign.
+  if (number == 0 && std::signbit(number))
+    return std::copy_n("-0.0", 4, output);
+  return fmt::format_to(output, FMT_COMPILE("{}"), number);
+}
+
 void append_value_json(std::string& output, const Value& value) {
   switch (value.get_type()) {
     case Value::Type::kNumber: {
-      const double number = value.get_number();
-      std::array<char, 32> buffer{};
-      output.append(buffer.data(),
-                    fmt::format_to(buffer.data(), FMT_COMPILE("{}"), number));
-      // JSON parsers read "-0" as the integer 0, which has no sign.
-      if (number == 0 && std::signbit(number)) output += ".0";
+      std::array<char, kMaxNumberJsonSize> buffer{};
+      output.append(
+          buffer.data(),
+          write_number_json(value.get_number(), buffer.data()) - buffer.data());
       return;
     }
     case Value::Type::kBoolean:

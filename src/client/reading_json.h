@@ -49,6 +49,10 @@ void append_json_string(std::string& output, std::string_view text);
 // Appends JSON that parse_value_json converts back to the same bits.
 void append_value_json(std::string& output, const Value& value);
 
+// The same for a number. Returns the end of the text.
+inline constexpr std::size_t kMaxNumberJsonSize = 32;
+char* write_number_json(double number, char* output);
+
 // Appends a JSON object with the time in integer nanoseconds.
 void append_reading_json(std::string& output, const NamedReading& reading);
 

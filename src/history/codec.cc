@@ -11,6 +11,17 @@ constexpr std::uint64_t kSequenceFlag = 4;
 constexpr int kSensorShift = 3;
 constexpr std::uint64_t kResendFlag = std::uint64_t{1} << 35;
 
+Snapshot build_snapshot(const pb::Snapshot& packed, const auto& get_state) {
+  Snapshot snapshot{.time = packed.time(),
+                    .pending_events = unpack_events(packed.pending_events()),
+                    .reading_digest = packed.reading_digest()};
+  const pb::Changes& states = packed.states();
+  snapshot.objects.reserve(states.objects_size());
+  for (int index = 0; index < states.objects_size(); ++index)
+    snapshot.objects.push_back({states.objects(index), get_state(index)});
+  return snapshot;
+}
+
 }  // namespace
 
 void append_reading(const Reading& reading, pb::Readings& columns) {
@@ -130,15 +141,14 @@ pb::Snapshot pack_snapshot(const Snapshot& snapshot) {
 }
 
 Snapshot unpack_snapshot(const pb::Snapshot& packed) {
-  Snapshot snapshot{.time = packed.time(),
-                    .pending_events = unpack_events(packed.pending_events()),
-                    .reading_digest = packed.reading_digest()};
-  const pb::Changes& states = packed.states();
-  snapshot.objects.reserve(states.objects_size());
-  for (int index = 0; index < states.objects_size(); ++index) {
-    snapshot.objects.push_back({states.objects(index), states.states(index)});
-  }
-  return snapshot;
+  return build_snapshot(
+      packed, [&](int index) { return packed.states().states(index); });
+}
+
+Snapshot take_snapshot(pb::Snapshot& packed) {
+  return build_snapshot(packed, [&](int index) {
+    return std::move(*packed.mutable_states()->mutable_states(index));
+  });
 }
 
 }  // namespace twinwarp

@@ -20,5 +20,7 @@ std::vector<Event> unpack_events(const pb::Events& columns);
 
 pb::Snapshot pack_snapshot(const Snapshot& snapshot);
 Snapshot unpack_snapshot(const pb::Snapshot& packed);
+// The same, but moves the states out of `packed`.
+Snapshot take_snapshot(pb::Snapshot& packed);
 
 }  // namespace twinwarp

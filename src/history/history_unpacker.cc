@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <bit>
-#include <iterator>
 #include <utility>
 
 #include "base/compression.h"
@@ -14,8 +13,21 @@
 
 namespace twinwarp {
 
-absl::Status HistoryUnpacker::open_block(std::string_view block,
-                                         std::span<const ObjectState> objects) {
+HistoryUnpacker::HistoryUnpacker(std::span<const ObjectState> states,
+                                 std::optional<ObjectIndex> object)
+    : selected_object_(object) {
+  objects_.reserve(states.size());
+  for (const ObjectState& state : states) objects_.emplace_back(state, &arena_);
+}
+
+void HistoryUnpacker::replace_state(const ObjectState& state) {
+  const auto object = std::ranges::lower_bound(objects_, state.object, {},
+                                               &packed::Object::index);
+  TWINWARP_CHECK(object != objects_.end() && object->index == state.object);
+  *object = packed::Object(state);
+}
+
+absl::Status HistoryUnpacker::open_block(std::string_view block) {
   pb::PackedHistory message;
   if (!message.ParseFromArray(block.data(), static_cast<int>(block.size())) ||
       message.streams_size() != packed::kStreamCount) {
@@ -25,7 +37,8 @@ absl::Status HistoryUnpacker::open_block(std::string_view block,
     TWINWARP_ASSIGN_OR_RETURN(inputs_[stream].bytes,
                               decompress_bytes(message.streams(stream)));
   }
-  objects_ = std::vector<packed::Object>(objects.begin(), objects.end());
+  // An operation has two or three bytes.
+  operations_.reserve(inputs_[packed::kTemplates].bytes.size() / 2);
   time_ = message.begin_time();
   remaining_count_ = message.entry_count();
   if (remaining_count_ > 0) read_header();
@@ -42,14 +55,6 @@ absl::StatusOr<bool> HistoryUnpacker::unpack_entries(Time time,
     if (--remaining_count_ > 0) read_header();
   }
   return absl::DataLossError("packed history has inconsistent streams");
-}
-
-void HistoryUnpacker::append_state(Time time, Segment& entries) const {
-  for (const packed::Object& object : objects_) {
-    if (is_selected(object))
-      entries.changes.push_back({time, object.copy_state()});
-  }
-  std::ranges::copy(pending_events_, std::back_inserter(entries.events));
 }
 
 inline std::uint8_t HistoryUnpacker::read_byte(packed::Stream stream) {
@@ -233,10 +238,9 @@ void HistoryUnpacker::apply_template(std::span<packed::Word> words,
 }
 
 absl::Status unpack_from_checkpoint(Segment& segment) {
-  HistoryUnpacker unpacker;
+  HistoryUnpacker unpacker(segment.checkpoint.snapshot.objects);
   TWINWARP_RETURN_IF_ERROR(
-      unpacker.open_block(std::exchange(segment.packed_history, {}),
-                          segment.checkpoint.snapshot.objects));
+      unpacker.open_block(std::exchange(segment.packed_history, {})));
   EntryLog<StateChange> later_changes = std::exchange(segment.changes, {});
   TWINWARP_RETURN_IF_ERROR(
       unpacker.unpack_entries(kMaxTime, SIZE_MAX, &segment).status());

@@ -18,13 +18,15 @@ namespace twinwarp {
 // Decodes a block of a HistoryPacker, in time order. Errors are kDataLoss.
 class HistoryUnpacker {
  public:
-  // If `object` is set, the changes and states of the others are not appended.
-  explicit HistoryUnpacker(std::optional<ObjectIndex> object = std::nullopt)
-      : selected_object_(object) {}
+  // `states` are those at the start of the block. If `object` is set, the
+  // changes and states of the others are not appended.
+  explicit HistoryUnpacker(std::span<const ObjectState> states,
+                           std::optional<ObjectIndex> object = std::nullopt);
 
-  // Must be the first call. `objects` are the states at the start of `block`.
-  absl::Status open_block(std::string_view block,
-                          std::span<const ObjectState> objects);
+  // Replaces one of the constructor's states. Must precede open_block.
+  void replace_state(const ObjectState& state);
+  // Must precede the other calls.
+  absl::Status open_block(std::string_view block);
   // Whether an entry through `time` remains.
   bool has_entry_through(Time time) const {
     return remaining_count_ > 0 && time_ <= time;
@@ -35,9 +37,10 @@ class HistoryUnpacker {
   absl::StatusOr<bool> unpack_entries(Time time, std::size_t max_count,
                                       Segment* entries);
 
-  // Appends the states and the pending events after the decoded entries.
-  // Requires: those are the entries through `time`, and none was appended.
-  void append_state(Time time, Segment& entries) const;
+  // These two describe the result of the decoded entries. The second requires
+  // that none was appended.
+  std::span<const packed::Object> get_objects() const { return objects_; }
+  std::span<const Event> get_pending_events() const { return pending_events_; }
 
  private:
   struct Input {
@@ -73,6 +76,7 @@ class HistoryUnpacker {
 
   const std::optional<ObjectIndex> selected_object_;
   std::array<Input, packed::kStreamCount> inputs_;
+  std::pmr::monotonic_buffer_resource arena_;
   std::vector<packed::Object> objects_;
   std::vector<Template> templates_;
   std::vector<Operation> operations_;

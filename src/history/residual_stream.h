@@ -70,16 +70,29 @@ class ResidualReader {
   std::size_t get_remaining_count() const { return tokens_.size() - index_; }
 
   // Requires: get_remaining_count() > 0. Missing bits are 0.
-  std::uint64_t read_residual() {
-    std::uint64_t word = static_cast<std::uint8_t>(tokens_[index_++]);
-    if (word >= kFirstWidthToken) {
-      const unsigned bit_count = (word - kFirstWidthToken) / 4 + 2;
-      word = (4 + word % 4) << bit_count | read_bits(bit_count);
-    }
+  [[gnu::always_inline]] std::uint64_t read_residual() {
+    const auto token = static_cast<std::uint8_t>(tokens_[index_++]);
+    const unsigned bit_count = count_bits(token);
+    // Without a branch, which random values would mispredict.
+    const std::uint64_t prefix = bit_count == 0 ? token : 4 + token % 4;
+    const std::uint64_t word = prefix << bit_count | read_bits(bit_count);
     return word >> 1 ^ -(word & 1);
   }
 
+  // Requires: count <= get_remaining_count().
+  void skip_residuals(std::size_t count) {
+    std::size_t bit_count = 0;
+    for (const char token : std::string_view(tokens_).substr(index_, count))
+      bit_count += count_bits(static_cast<std::uint8_t>(token));
+    bit_offset_ += bit_count;
+    index_ += count;
+  }
+
  private:
+  static unsigned count_bits(std::uint8_t token) {
+    return token < kFirstWidthToken ? 0 : (token - kFirstWidthToken) / 4 + 2;
+  }
+
   std::uint64_t read_bits(unsigned count) {
     std::array<std::uint64_t, 2> words{};
     const std::size_t begin = bit_offset_ / 8;

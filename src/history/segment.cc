@@ -54,14 +54,15 @@ std::vector<Event> restore_pending_events(const Segment& segment, Time time) {
   std::vector<Event> buffer;
   for (const auto& chunk : segment.events.get_chunks())
     add_pending(chunk.read_entries_at(time, buffer));
-  std::sort(pending.begin(), pending.end(),
-            [](const Event& left, const Event& right) {
-              return std::tie(left.receiver, left.time, left.sender,
-                              left.send_time, left.index) <
-                     std::tie(right.receiver, right.time, right.sender,
-                              right.send_time, right.index);
-            });
+  sort_pending_events(pending);
   return pending;
+}
+
+void sort_pending_events(std::vector<Event>& events) {
+  std::ranges::sort(events, {}, [](const Event& event) {
+    return std::tie(event.receiver, event.time, event.sender, event.send_time,
+                    event.index);
+  });
 }
 
 std::uint64_t hash_readings(ReadingRange readings) {

@@ -83,5 +83,7 @@ void advance_checkpoint(Segment& segment, Time time);
 // The parts of a snapshot that do not depend on the readings.
 std::vector<ObjectState> restore_objects(const Segment& segment, Time time);
 std::vector<Event> restore_pending_events(const Segment& segment, Time time);
+// Into the order of restore_pending_events.
+void sort_pending_events(std::vector<Event>& events);
 
 }  // namespace twinwarp

@@ -61,8 +61,9 @@ class SegmentReader {
   }
 
   const pb::Segment& get_last_part() const { return last_part_; }
+  // May be called once.
   absl::StatusOr<LpState> unpack_checkpoint() {
-    const pb::Snapshot* checkpoint = &last_part_.checkpoint();
+    pb::Snapshot* checkpoint = last_part_.mutable_checkpoint();
     if (!last_part_.compressed_checkpoint().empty()) {
       auto* const parsed = Arena::CreateMessage<pb::Snapshot>(&arena_);
       TWINWARP_RETURN_IF_ERROR(
@@ -70,7 +71,7 @@ class SegmentReader {
       parsed->set_reading_digest(checkpoint->reading_digest());
       checkpoint = parsed;
     }
-    return LpState{unpack_snapshot(*checkpoint),
+    return LpState{take_snapshot(*checkpoint),
                    unpack_readings(last_part_.last_readings())};
   }
   std::size_t get_part_count() const { return frames_.size(); }
@@ -115,26 +116,36 @@ class SegmentReader {
   Arena part_arena_;
 };
 
+// Returns them in ReadingOrder.
 absl::StatusOr<std::vector<Reading>> list_part_readings(
     const pb::Segment& part, const ColumnSelection& selection) {
   if (part.has_sensor_columns())
     return unpack_sensor_columns(part.sensor_columns(), selection);
-  return unpack_readings(part.readings());
+  std::vector<Reading> readings = unpack_readings(part.readings());
+  std::erase_if(readings, [&](const Reading& reading) {
+    return !selection.contains_reading(reading);
+  });
+  return readings;
 }
 
-absl::Status unpack_part_readings(const pb::Segment& part,
-                                  const SegmentSelection& selection,
-                                  ReadingSet& readings) {
+absl::Status visit_part_readings(const pb::Segment& part,
+                                 const SegmentSelection& selection,
+                                 SegmentVisitor& visitor) {
+  if (selection.needs_only_reading_digest && part.has_sensor_columns()) {
+    TWINWARP_ASSIGN_OR_RETURN(
+        const std::uint64_t digest,
+        hash_sensor_columns(part.sensor_columns(), selection.to));
+    visitor.visit_reading_digest(digest);
+    return absl::OkStatus();
+  }
   TWINWARP_ASSIGN_OR_RETURN(
-      const std::vector<Reading> unpacked,
+      std::vector<Reading> readings,
       list_part_readings(part,
                          {selection.sensor, selection.from, selection.to}));
-  for (const Reading& reading : unpacked) {
-    if (selection.from < reading.time && reading.time <= selection.to &&
-        reading.sensor == selection.sensor.value_or(reading.sensor)) {
-      readings.insert(reading);
-    }
-  }
+  if (readings.empty()) return absl::OkStatus();
+  ReadingChunk chunk;
+  chunk.modify_readings() = std::move(readings);
+  visitor.visit_readings({{&chunk, 0}, {&chunk + 1, 0}});
   return absl::OkStatus();
 }
 
@@ -323,7 +334,9 @@ absl::StatusOr<Segment> decode_segment(std::string_view encoded,
   TWINWARP_ASSIGN_OR_RETURN(segment.checkpoint, reader.unpack_checkpoint());
   for (std::size_t index = 0; index < reader.get_part_count(); ++index) {
     TWINWARP_ASSIGN_OR_RETURN(const pb::Segment* part, reader.read_part(index));
-    TWINWARP_RETURN_IF_ERROR(unpack_part_readings(*part, {}, segment.readings));
+    TWINWARP_ASSIGN_OR_RETURN(const std::vector<Reading> readings,
+                              list_part_readings(*part, {}));
+    segment.readings.insert(readings.begin(), readings.end());
     if (spill_storage != nullptr && index >= kMaxUnpackedPartCount &&
         reader.is_reading_part(index)) {
       std::size_t chunk_allowance = SIZE_MAX;
@@ -354,9 +367,8 @@ struct EncodedSegmentScan::State {
   std::string encoded;
   SegmentReader reader;
   std::size_t part_index = 0;
-  // The input of packed_scan, if the selection needs that.
-  Segment span;
-  PackedHistoryScan packed_scan;
+  // Present if the selection needs it.
+  std::optional<PackedHistoryScan> packed_scan;
 };
 
 EncodedSegmentScan::EncodedSegmentScan(std::string encoded)
@@ -383,10 +395,8 @@ std::string EncodedSegmentScan::take_encoded() {
 absl::StatusOr<bool> EncodedSegmentScan::scan_part(SegmentVisitor& visitor) {
   SegmentReader& reader = state_->reader;
   std::size_t& index = state_->part_index;
-  Segment& span = state_->span;
-  if (index == reader.get_part_count()) {
-    return state_->packed_scan.scan_part(span, visitor);
-  }
+  std::optional<PackedHistoryScan>& packed_scan = state_->packed_scan;
+  if (index == reader.get_part_count()) return packed_scan->scan_part(visitor);
   SegmentSelection selection = visitor.get_selection();
   const bool is_packed = reader.get_last_part().has_packed_history() &&
                          selection.has_changes_or_events();
@@ -395,8 +405,10 @@ absl::StatusOr<bool> EncodedSegmentScan::scan_part(SegmentVisitor& visitor) {
                                  SegmentSelection::Changes::kLastOfEachObject);
   }
   if (index == 0 && (selection.has_checkpoint || is_packed)) {
-    TWINWARP_ASSIGN_OR_RETURN(span.checkpoint, reader.unpack_checkpoint());
-    if (selection.has_checkpoint) visitor.visit_checkpoint(span.checkpoint);
+    TWINWARP_ASSIGN_OR_RETURN(LpState checkpoint, reader.unpack_checkpoint());
+    if (is_packed) packed_scan.emplace(checkpoint.snapshot.objects, selection);
+    if (selection.has_checkpoint)
+      visitor.take_checkpoint(std::move(checkpoint));
   }
   for (const auto& digests = reader.get_last_part().reading_part_digests();
        selection.needs_only_reading_digest &&
@@ -415,20 +427,19 @@ absl::StatusOr<bool> EncodedSegmentScan::scan_part(SegmentVisitor& visitor) {
     index = reader.get_part_count() - 1;
   }
   TWINWARP_ASSIGN_OR_RETURN(const pb::Segment* part, reader.read_part(index));
-  ReadingSet readings;
   if (selection.has_readings)
-    TWINWARP_RETURN_IF_ERROR(unpack_part_readings(*part, selection, readings));
-  std::vector<StateChange> changes = unpack_part_changes(*part, selection);
-  if (!readings.empty())
-    visitor.visit_readings({readings.begin(), readings.end()});
+    TWINWARP_RETURN_IF_ERROR(visit_part_readings(*part, selection, visitor));
+  const std::vector<StateChange> changes =
+      unpack_part_changes(*part, selection);
   visitor.visit_changes(changes);
   if (selection.has_events) visitor.visit_events(unpack_events(part->events()));
   const bool is_last = ++index == reader.get_part_count();
   if (!is_packed) return !is_last;
-  std::ranges::move(changes, std::back_inserter(span.changes));
+  packed_scan->apply_changes(changes);
   if (is_last) {
-    TWINWARP_ASSIGN_OR_RETURN(span.packed_history,
+    TWINWARP_ASSIGN_OR_RETURN(const std::string history,
                               reader.read_packed_history());
+    TWINWARP_RETURN_IF_ERROR(packed_scan->open_history(history, selection));
   }
   return true;
 }

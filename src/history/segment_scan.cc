@@ -38,19 +38,34 @@ void take_chunks(const EntryLog<Entry>& entries,
 
 }  // namespace
 
-absl::StatusOr<bool> PackedHistoryScan::scan_part(const Segment& segment,
-                                                  SegmentVisitor& visitor) {
-  const SegmentSelection selection = visitor.get_selection();
-  if (!unpacker_) {
-    unpacker_ = std::make_unique<HistoryUnpacker>(selection.object);
-    TWINWARP_RETURN_IF_ERROR(unpacker_->open_block(
-        segment.packed_history, restore_objects(segment, kMaxTime)));
-    const Time time = selection.changes == SegmentSelection::Changes::kAll
-                          ? std::min(selection.compacted_time, selection.to)
-                          : selection.to;
-    if (unpacker_->has_entry_through(time)) compacted_time_ = time;
-    return true;
+void SegmentVisitor::visit_unpacked_state(Time time,
+                                          const HistoryUnpacker& unpacker) {
+  std::vector<StateChange> changes;
+  for (const packed::Object& object : unpacker.get_objects()) {
+    if (object.index == selection_.object.value_or(object.index))
+      changes.push_back({time, object.copy_state()});
   }
+  visit_changes(changes);
+  visit_events(unpacker.get_pending_events());
+}
+
+void PackedHistoryScan::apply_changes(std::span<const StateChange> changes) {
+  for (const StateChange& change : changes)
+    unpacker_->replace_state(change.state);
+}
+
+absl::Status PackedHistoryScan::open_history(
+    std::string_view packed_history, const SegmentSelection& selection) {
+  TWINWARP_RETURN_IF_ERROR(unpacker_->open_block(packed_history));
+  const Time time = selection.changes == SegmentSelection::Changes::kAll
+                        ? std::min(selection.compacted_time, selection.to)
+                        : selection.to;
+  if (unpacker_->has_entry_through(time)) compacted_time_ = time;
+  return absl::OkStatus();
+}
+
+absl::StatusOr<bool> PackedHistoryScan::scan_part(SegmentVisitor& visitor) {
+  const SegmentSelection selection = visitor.get_selection();
   Segment entries;
   TWINWARP_ASSIGN_OR_RETURN(
       bool has_entries,
@@ -61,7 +76,7 @@ absl::StatusOr<bool> PackedHistoryScan::scan_part(const Segment& segment,
                 selection.to, kScanStepEntryCount / (selection.object ? 1 : 4),
                 &entries));
   if (compacted_time_ && !has_entries) {
-    unpacker_->append_state(*compacted_time_, entries);
+    visitor.visit_unpacked_state(*compacted_time_, *unpacker_);
     compacted_time_.reset();
     has_entries = unpacker_->has_entry_through(selection.to);
   }
@@ -74,7 +89,7 @@ absl::StatusOr<bool> PackedHistoryScan::scan_part(const Segment& segment,
 
 bool SegmentScan::scan_part(const Segment& segment, SegmentVisitor& visitor) {
   // decode_segment has verified the checksum.
-  if (packed_scan_) return packed_scan_->scan_part(segment, visitor).value();
+  if (packed_scan_) return packed_scan_->scan_part(visitor).value();
   const SegmentSelection selection = visitor.get_selection();
   if (!std::exchange(has_started_, true) && selection.has_checkpoint) {
     visitor.visit_checkpoint(segment.checkpoint);
@@ -114,8 +129,12 @@ bool SegmentScan::scan_part(const Segment& segment, SegmentVisitor& visitor) {
   }
   if (remaining_count > 0 && !segment.packed_history.empty() &&
       selection.has_changes_or_events()) {
-    // The first step copies the block, which a tail may lose before the next.
-    return packed_scan_.emplace().scan_part(segment, visitor).value();
+    // This step copies the block, which a tail may lose before the next.
+    const absl::Status status =
+        packed_scan_.emplace(restore_objects(segment, kMaxTime), selection)
+            .open_history(segment.packed_history, selection);
+    TWINWARP_CHECK(status.ok());
+    return true;
   }
   return remaining_count == 0;
 }
@@ -143,56 +162,77 @@ StateRestorer::StateRestorer(Time time, const StateSelection& selection)
       state_selection_(selection) {}
 
 void StateRestorer::visit_checkpoint(const LpState& checkpoint) {
-  Snapshot& snapshot = compacted_.checkpoint.snapshot;
-  for (const ObjectState& state : checkpoint.snapshot.objects) {
-    if (state.object == state_selection_.object.value_or(state.object)) {
-      snapshot.objects.push_back(state);
-    }
+  const Snapshot& snapshot = checkpoint.snapshot;
+  LpState copy = {{.reading_digest = snapshot.reading_digest}};
+  for (const ObjectState& state : snapshot.objects) {
+    if (is_selected(state.object)) copy.snapshot.objects.push_back(state);
   }
-  if (get_selection().has_events) {
-    visit_events(checkpoint.snapshot.pending_events);
-  }
-  if (state_selection_.has_reading_digest) {
-    snapshot.reading_digest = checkpoint.snapshot.reading_digest;
-  }
-  if (state_selection_.has_last_readings) {
-    compacted_.checkpoint.last_readings = checkpoint.last_readings;
-  }
+  if (get_selection().has_events)
+    copy.snapshot.pending_events = snapshot.pending_events;
+  if (state_selection_.has_last_readings)
+    copy.last_readings = checkpoint.last_readings;
+  take_checkpoint(std::move(copy));
+}
+
+void StateRestorer::take_checkpoint(LpState&& checkpoint) {
+  state_ = std::move(checkpoint);
+  Snapshot& snapshot = state_.snapshot;
+  std::erase_if(snapshot.objects, [this](const ObjectState& state) {
+    return !is_selected(state.object);
+  });
+  const std::vector<Event> events = std::exchange(snapshot.pending_events, {});
+  visit_events(events);
+  if (!state_selection_.has_reading_digest) snapshot.reading_digest = 0;
+  if (!state_selection_.has_last_readings) state_.last_readings.clear();
 }
 
 void StateRestorer::visit_readings(ReadingRange readings) {
-  if (state_selection_.has_reading_digest) {
-    compacted_.checkpoint.snapshot.reading_digest += hash_readings(readings);
-  }
-  if (state_selection_.has_last_readings) {
-    update_last_readings(readings, compacted_.checkpoint.last_readings);
-  }
+  if (state_selection_.has_reading_digest)
+    state_.snapshot.reading_digest += hash_readings(readings);
+  if (state_selection_.has_last_readings)
+    update_last_readings(readings, state_.last_readings);
 }
 
 void StateRestorer::visit_changes(std::span<const StateChange> changes) {
   absl::flat_hash_set<ObjectIndex> objects;
   for (std::size_t index = changes.size(); index-- > 0;) {
-    const ObjectIndex object = changes[index].state.object;
-    if (changes[index].time <= get_selection().to &&
-        object == state_selection_.object.value_or(object) &&
-        objects.insert(object).second) {
-      compacted_.changes.push_back(changes[index]);
+    const auto& [time, state] = changes[index];
+    if (time <= get_selection().to && is_selected(state.object) &&
+        objects.insert(state.object).second) {
+      set_state(state.object, state.bytes);
     }
   }
 }
 
 void StateRestorer::visit_events(std::span<const Event> events) {
+  if (!get_selection().has_events) return;
   const Time time = get_selection().to;
   for (const Event& event : events) {
-    if (event.send_time <= time && time < event.time) {
-      compacted_.events.push_back(event);
-    }
+    if (event.send_time <= time && time < event.time)
+      state_.snapshot.pending_events.push_back(event);
   }
 }
 
+void StateRestorer::visit_unpacked_state(Time /*time*/,
+                                         const HistoryUnpacker& unpacker) {
+  for (const packed::Object& object : unpacker.get_objects()) {
+    if (is_selected(object.index)) set_state(object.index, object.get_state());
+  }
+  visit_events(unpacker.get_pending_events());
+}
+
+void StateRestorer::set_state(ObjectIndex object, std::string_view bytes) {
+  std::vector<ObjectState>& states = state_.snapshot.objects;
+  const auto state =
+      std::ranges::lower_bound(states, object, {}, &ObjectState::object);
+  TWINWARP_CHECK(state != states.end() && state->object == object);
+  state->bytes = bytes;
+}
+
 LpState StateRestorer::take_state() {
-  return {restore_snapshot(compacted_, get_selection().to),
-          std::move(compacted_.checkpoint.last_readings)};
+  state_.snapshot.time = get_selection().to;
+  sort_pending_events(state_.snapshot.pending_events);
+  return std::move(state_);
 }
 
 }  // namespace twinwarp

@@ -68,6 +68,13 @@ class SegmentVisitor {
   virtual void visit_changes(std::span<const StateChange> /*changes*/) {}
   virtual void visit_events(std::span<const Event> /*events*/) {}
 
+  // By default these call the functions above. Overriding them saves copies.
+  virtual void take_checkpoint(LpState&& checkpoint) {
+    visit_checkpoint(checkpoint);
+  }
+  // Replaces the packed entries through `time`, which `unpacker` has decoded.
+  virtual void visit_unpacked_state(Time time, const HistoryUnpacker& unpacker);
+
  protected:
   // Takes effect from the next step of the scan.
   void truncate_selection(Time time) { selection_.to = time; }
@@ -79,10 +86,18 @@ class SegmentVisitor {
 // Visits Segment::packed_history in steps of bounded cost.
 class PackedHistoryScan {
  public:
-  // Returns whether another step must follow. `segment` needs no readings and
-  // events, and only the last change of each object.
-  absl::StatusOr<bool> scan_part(const Segment& segment,
-                                 SegmentVisitor& visitor);
+  // `states` are those of the segment's checkpoint, or later ones.
+  PackedHistoryScan(std::span<const ObjectState> states,
+                    const SegmentSelection& selection)
+      : unpacker_(std::make_unique<HistoryUnpacker>(states, selection.object)) {
+  }
+
+  // For the changes that precede the packed history.
+  void apply_changes(std::span<const StateChange> changes);
+  absl::Status open_history(std::string_view packed_history,
+                            const SegmentSelection& selection);
+  // Returns whether another step must follow. Requires: open_history.
+  absl::StatusOr<bool> scan_part(SegmentVisitor& visitor);
 
  private:
   std::unique_ptr<HistoryUnpacker> unpacker_;
@@ -142,21 +157,28 @@ class StateRestorer : public SegmentVisitor {
   StateRestorer(Time time, const StateSelection& selection);
 
   void visit_checkpoint(const LpState& checkpoint) override;
+  void take_checkpoint(LpState&& checkpoint) override;
   void visit_readings(ReadingRange readings) override;
   void visit_reading_digest(std::uint64_t digest) override {
-    compacted_.checkpoint.snapshot.reading_digest += digest;
+    state_.snapshot.reading_digest += digest;
   }
   void visit_changes(std::span<const StateChange> changes) override;
   void visit_events(std::span<const Event> events) override;
+  void visit_unpacked_state(Time time,
+                            const HistoryUnpacker& unpacker) override;
 
   // Must be the last call.
   LpState take_state();
 
  private:
+  bool is_selected(ObjectIndex object) const {
+    return object == state_selection_.object.value_or(object);
+  }
+  void set_state(ObjectIndex object, std::string_view bytes);
+
   const StateSelection state_selection_;
-  // Has the same state at the selected time as the visited entries. Readings
-  // are applied to its checkpoint.
-  Segment compacted_;
+  // The result of the visited entries.
+  LpState state_;
 };
 
 }  // namespace twinwarp

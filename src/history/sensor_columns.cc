@@ -135,16 +135,21 @@ absl::StatusOr<std::vector<Time>> unpack_times(
 }
 
 struct PackedSample {
+  Reading convert_to_reading(std::span<const Time> times) const {
+    return {times[time_index], sensor, 0, convert_to_value(integer, form)};
+  }
+
   SensorIndex sensor = 0;
   std::uint32_t time_index = 0;
   std::uint64_t integer = 0;
   unsigned form = 0;
 };
 
-// Returns them in the order of their sensors.
-absl::StatusOr<std::vector<PackedSample>> unpack_samples(
-    const pb::SensorColumns& columns, std::span<const Time> times,
-    const ColumnSelection& selection) {
+// Visits them in the order of their sensors.
+absl::Status visit_samples(const pb::SensorColumns& columns,
+                           std::span<const Time> times,
+                           const ColumnSelection& selection,
+                           auto visit_sample) {
   const std::optional<SensorIndex> selected_sensor = selection.sensor;
   constexpr std::size_t kHeaderSize = 4;
   ResidualReader headers;
@@ -153,7 +158,6 @@ absl::StatusOr<std::vector<PackedSample>> unpack_samples(
   TWINWARP_RETURN_IF_ERROR(headers.open_stream(columns.headers()));
   TWINWARP_RETURN_IF_ERROR(time_indexes.open_stream(columns.time_indexes()));
   TWINWARP_RETURN_IF_ERROR(values.open_stream(columns.values()));
-  std::vector<PackedSample> samples;
   SensorIndex sensor = 0;
   std::uint64_t count = 0;
   std::uint64_t step = 0;
@@ -170,18 +174,39 @@ absl::StatusOr<std::vector<PackedSample>> unpack_samples(
     const bool is_selected = sensor == selected_sensor.value_or(sensor);
     std::uint64_t time_index = 0;
     std::uint64_t integer = 0;
-    for (std::uint64_t index = 0; index < count; ++index, time_index += step) {
+    std::uint64_t remaining_count = count;
+    for (; is_selected && remaining_count > 0; time_index += step) {
+      --remaining_count;
       time_index += time_indexes.read_residual();
       integer += values.read_residual();
       if (time_index >= times.size())
         return absl::DataLossError("sensor columns have an invalid time index");
-      if (is_selected && selection.contains_time(times[time_index])) {
-        samples.push_back({sensor, static_cast<std::uint32_t>(time_index),
-                           integer, static_cast<unsigned>(form)});
+      if (times[time_index] > selection.to) break;
+      if (times[time_index] > selection.from) {
+        visit_sample(PackedSample{sensor,
+                                  static_cast<std::uint32_t>(time_index),
+                                  integer, static_cast<unsigned>(form)});
       }
     }
+    time_indexes.skip_residuals(remaining_count);
+    values.skip_residuals(remaining_count);
   }
-  return samples;
+  return absl::OkStatus();
+}
+
+absl::StatusOr<std::vector<Reading>> unpack_other_readings(
+    const pb::SensorColumns& columns, const ColumnSelection& selection) {
+  if (columns.other_readings().empty()) return std::vector<Reading>();
+  TWINWARP_ASSIGN_OR_RETURN(const std::string bytes,
+                            decompress_bytes(columns.other_readings()));
+  pb::Readings others;
+  if (!others.ParseFromString(bytes))
+    return absl::DataLossError("sensor columns have invalid other readings");
+  std::vector<Reading> readings = unpack_readings(others);
+  std::erase_if(readings, [&](const Reading& reading) {
+    return !selection.contains_reading(reading);
+  });
+  return readings;
 }
 
 }  // namespace
@@ -236,34 +261,43 @@ absl::StatusOr<std::vector<Reading>> unpack_sensor_columns(
     const pb::SensorColumns& columns, const ColumnSelection& selection) {
   TWINWARP_ASSIGN_OR_RETURN(const std::vector<Time> times,
                             unpack_times(columns));
-  TWINWARP_ASSIGN_OR_RETURN(const std::vector<PackedSample> samples,
-                            unpack_samples(columns, times, selection));
+  std::vector<PackedSample> samples;
+  samples.reserve(times.size());
   // A counting sort by time, which keeps the order of the sensors.
   std::vector<std::uint32_t> offsets(times.size() + 1);
-  for (const PackedSample& sample : samples) ++offsets[sample.time_index + 1];
+  TWINWARP_RETURN_IF_ERROR(
+      visit_samples(columns, times, selection, [&](const PackedSample& sample) {
+        samples.push_back(sample);
+        ++offsets[sample.time_index + 1];
+      }));
+  TWINWARP_ASSIGN_OR_RETURN(const std::vector<Reading> others,
+                            unpack_other_readings(columns, selection));
   std::partial_sum(offsets.begin(), offsets.end(), offsets.begin());
-  std::vector<Reading> readings(samples.size());
+  std::vector<Reading> readings(samples.size() + others.size());
   for (const PackedSample& sample : samples) {
-    readings[offsets[sample.time_index]++] = {
-        times[sample.time_index], sample.sensor, 0,
-        convert_to_value(sample.integer, sample.form)};
+    // An assignment would wait for the partial stores to a temporary.
+    new (&readings[offsets[sample.time_index]++])
+        Reading(sample.convert_to_reading(times));
   }
-  if (columns.other_readings().empty()) return readings;
-
-  TWINWARP_ASSIGN_OR_RETURN(const std::string bytes,
-                            decompress_bytes(columns.other_readings()));
-  pb::Readings others;
-  if (!others.ParseFromString(bytes))
-    return absl::DataLossError("sensor columns have invalid other readings");
-  for (const Reading& reading : unpack_readings(others)) {
-    if (reading.sensor == selection.sensor.value_or(reading.sensor) &&
-        selection.contains_time(reading.time)) {
-      readings.push_back(reading);
-    }
-  }
-  std::ranges::inplace_merge(readings, readings.begin() + std::ssize(samples),
-                             ReadingOrder());
+  const auto middle = readings.begin() + std::ssize(samples);
+  std::ranges::copy(others, middle);
+  std::inplace_merge(readings.begin(), middle, readings.end(), ReadingOrder());
   return readings;
+}
+
+absl::StatusOr<std::uint64_t> hash_sensor_columns(
+    const pb::SensorColumns& columns, Time time) {
+  TWINWARP_ASSIGN_OR_RETURN(const std::vector<Time> times,
+                            unpack_times(columns));
+  TWINWARP_ASSIGN_OR_RETURN(const std::vector<Reading> others,
+                            unpack_other_readings(columns, {.to = time}));
+  std::uint64_t digest = 0;
+  for (const Reading& reading : others) digest += hash_reading(reading);
+  TWINWARP_RETURN_IF_ERROR(visit_samples(
+      columns, times, {.to = time}, [&](const PackedSample& sample) {
+        digest += hash_reading(sample.convert_to_reading(times));
+      }));
+  return digest;
 }
 
 }  // namespace twinwarp

@@ -17,7 +17,10 @@ pb::SensorColumns pack_sensor_columns(std::span<const Reading> readings);
 
 // The readings in (from, to]; only those of `sensor`, if it is set.
 struct ColumnSelection {
-  bool contains_time(Time time) const { return from < time && time <= to; }
+  bool contains_reading(const Reading& reading) const {
+    return reading.sensor == sensor.value_or(reading.sensor) &&
+           from < reading.time && reading.time <= to;
+  }
 
   std::optional<SensorIndex> sensor;
   Time from = kMinTime;
@@ -27,5 +30,9 @@ struct ColumnSelection {
 // Returns the readings in ReadingOrder. Errors are kDataLoss.
 absl::StatusOr<std::vector<Reading>> unpack_sensor_columns(
     const pb::SensorColumns& columns, const ColumnSelection& selection);
+
+// Returns the wrapping sum of hash_reading over the readings through `time`.
+absl::StatusOr<std::uint64_t> hash_sensor_columns(
+    const pb::SensorColumns& columns, Time time);
 
 }  // namespace twinwarp

@@ -158,11 +158,8 @@ TEST(HistoryJournalTest, InconsistentStreamsAreAnError) {
     std::string bytes = decompress_bytes(block.streams(stream)).value();
     damage_bytes(bytes);
     block.set_streams(stream, compress_bytes(bytes));
-    HistoryUnpacker unpacker;
-    EXPECT_TRUE(unpacker
-                    .open_block(block.SerializeAsString(),
-                                run.get_span().checkpoint.snapshot.objects)
-                    .ok());
+    HistoryUnpacker unpacker(run.get_span().checkpoint.snapshot.objects);
+    EXPECT_TRUE(unpacker.open_block(block.SerializeAsString()).ok());
     return unpacker.unpack_entries(kMaxTime, SIZE_MAX, nullptr).status();
   };
 

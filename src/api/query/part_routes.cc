@@ -6,7 +6,9 @@
 #include <map>
 #include <nlohmann/json.hpp>
 #include <numeric>
+#include <set>
 
+#include "absl/container/flat_hash_set.h"
 #include "absl/strings/ascii.h"
 #include "absl/strings/match.h"
 #include "api/orders/order_list.h"
@@ -31,9 +33,12 @@ constexpr Duration kFirstLookback = 15 * kSecond;
 constexpr Duration kMaxLookback = 36 * kHour;
 // Then the last time at which it was present is narrowed down to this.
 constexpr Duration kExitTimePrecision = kMillisecond;
-// A part passes few LPs in this time, so the bisection of such an interval
-// reads only those.
-constexpr Duration kMaxLocalSearchLength = kMinute;
+// The answers of earlier model versions have the time at which a bisection of
+// the whole plant ends.
+constexpr ModelVersion kFirstFollowingModelVersion = 5;
+// A part is followed from this long after its entry, with this first step.
+constexpr Duration kFirstFollowingStep = 30 * kSecond;
+constexpr std::size_t kMaxNearLpCount = 6;
 
 // Precedes the JSON of a location.
 struct LocationHeader {
@@ -115,6 +120,23 @@ std::string find_order_start(const PlantVersion& plant,
   return encode_record(lookup);
 }
 
+// Returns the sorted LPs that a part in `start` can reach by the fewest links.
+std::vector<LpIndex> list_near_lps(const plant::PlantDefinition& plant,
+                                   ObjectIndex start) {
+  std::set<LpIndex> lps;
+  std::vector<ObjectIndex> queue = {start};
+  absl::flat_hash_set<ObjectIndex> queued = {start};
+  for (std::size_t index = 0;
+       index < queue.size() && lps.size() < kMaxNearLpCount; ++index) {
+    const plant::ObjectDefinition& object = plant.objects[queue[index]];
+    lps.insert(object.lp);
+    for (const plant::Link& output : object.outputs) {
+      if (queued.insert(output.peer).second) queue.push_back(output.peer);
+    }
+  }
+  return {lps.begin(), lps.end()};
+}
+
 // Whether the directory records a departure of `id` during `version`.
 bool is_departure_recorded(const PlantVersion& version,
                            const plant::PartId& id) {
@@ -125,8 +147,8 @@ bool is_departure_recorded(const PlantVersion& version,
 // Finds a part in the whole plant, then follows its previous locations, each of
 // which is on one known LP. A part that has left either has a departure record,
 // or left during versions that record none for it. Then it was present at their
-// start, or entered with a serial number or an order, and a bisection from that
-// time finds its exit.
+// start, or entered with a serial number or an order, and is followed from that
+// time to its exit.
 class PartTracer : public std::enable_shared_from_this<PartTracer> {
  public:
   PartTracer(ApiContext& context, Responder responder, std::string id,
@@ -310,10 +332,12 @@ class PartTracer : public std::enable_shared_from_this<PartTracer> {
                    &PartTracer::append_location);
   }
 
-  // Bisects for the exit if the part is present at `time`.
-  void probe_presence(Time time, std::function<void()> on_absence) {
+  // Searches the exit if the part is in `lps`, or by default in the plant, at
+  // `time`.
+  void probe_presence(Time time, std::function<void()> on_absence,
+                      std::vector<LpIndex> lps = {}) {
     query_plant(context_, responder_.get_client(), {.time = time},
-                {"part", id_},
+                {"part", id_, std::move(lps)},
                 [self = shared_from_this(), on_absence = std::move(on_absence)](
                     const absl::StatusOr<PlantAnswer>& answer) {
                   if (!answer.ok()) return self->handle_error(answer.status());
@@ -331,6 +355,13 @@ class PartTracer : public std::enable_shared_from_this<PartTracer> {
   // Bisects (`before`, `after`] for the time at which the entry of the part
   // stopped being pending. Reads only the LP of its origin.
   void find_entry(Time before, Time after) {
+    if (follows_part() && after - before <= kFirstFollowingStep &&
+        near_lps_.empty()) {
+      near_lps_ =
+          list_near_lps(plant_->get_definition(), part_id_.get_origin());
+      return probe_presence(
+          after, [=, this] { find_entry(before, after); }, near_lps_);
+    }
     if (after - before == 1) {
       return probe_presence(after, [this, before] {
         if (before < search_start_time_) return search_version(time_);
@@ -431,17 +462,9 @@ class PartTracer : public std::enable_shared_from_this<PartTracer> {
       return on_result_(plant::DepartureLookup{});
     Time time = 0;
     if (present_time_) {
-      if (absent_time_ - *present_time_ <= kExitTimePrecision) {
-        if (local_lps_.empty()) return trace_exit();
-        return query_location({.time = absent_time_}, {},
-                              &PartTracer::confirm_exit);
-      }
-      if (local_start_location_.empty() &&
-          absent_time_ - *present_time_ <= kMaxLocalSearchLength) {
-        local_interval_ = {*present_time_, absent_time_};
-        local_start_location_ = last_location_;
-        return restart_local_search(last_location_);
-      }
+      if (absent_time_ - *present_time_ <= kExitTimePrecision)
+        return trace_exit();
+      if (follows_part()) return follow_part();
       time = *present_time_ + (absent_time_ - *present_time_) / 2;
     } else {
       const Duration lookback =
@@ -451,29 +474,31 @@ class PartTracer : public std::enable_shared_from_this<PartTracer> {
       }
       time = std::max(search_start_time_, time_ - lookback);
     }
-    query_location({.time = time}, local_lps_, &PartTracer::handle_probe);
+    query_location({.time = time}, {}, &PartTracer::handle_probe);
   }
 
-  // Adds the LP of `location` to those that the bisection reads.
-  void restart_local_search(const std::string& location) {
-    const LpIndex lp = context_.service.get_model().object_lps.at(
-        decode_record<LocationHeader>(location).object);
-    const auto position = std::ranges::lower_bound(local_lps_, lp);
-    if (position != local_lps_.end() && *position == lp) {
-      // Another LP has reported the location, so all must be read.
-      local_lps_.clear();
-    } else {
-      local_lps_.insert(position, lp);
-    }
-    present_time_ = local_interval_.from;
-    absent_time_ = local_interval_.to;
-    last_location_ = local_start_location_;
-    continue_search();
+  bool follows_part() const {
+    const pb::Genesis& genesis = context_.service.get_genesis();
+    return get_model_version(genesis, find_version(genesis, time_)) >=
+           kFirstFollowingModelVersion;
   }
 
-  // The part has left local_lps_, but may have entered another LP.
-  void confirm_exit(const PlantAnswer& /*answer*/, std::string location) {
-    location.empty() ? trace_exit() : restart_local_search(location);
+  // Advances in doubling steps, and reads only the LPs near the last location.
+  // Once it has left those, the whole plant shows whether it has only moved.
+  void follow_part() {
+    const Time end_time = std::min(missed_time_, absent_time_);
+    const Duration length = end_time - *present_time_;
+    if (length <= kExitTimePrecision)
+      return query_location({.time = end_time}, {}, &PartTracer::handle_probe);
+    const Time time = *present_time_ + std::min(following_step_, length / 2);
+    following_step_ = 2 * (time - *present_time_);
+    probe_presence(
+        time,
+        [this, time] {
+          missed_time_ = time;
+          follow_part();
+        },
+        near_lps_);
   }
 
   void trace_exit() {
@@ -486,6 +511,15 @@ class PartTracer : public std::enable_shared_from_this<PartTracer> {
       absent_time_ = answer.time;
     } else {
       present_time_ = answer.time;
+      std::vector<LpIndex> lps =
+          list_near_lps(answer.plant->get_definition(),
+                        decode_record<LocationHeader>(location).object);
+      if (answer.time >= missed_time_ ||
+          !std::ranges::includes(near_lps_, lps)) {
+        missed_time_ = kMaxTime;
+        following_step_ = std::max(following_step_, kFirstFollowingStep);
+      }
+      near_lps_ = std::move(lps);
       last_location_ = std::move(location);
     }
     continue_search();
@@ -566,11 +600,10 @@ class PartTracer : public std::enable_shared_from_this<PartTracer> {
   std::optional<Time> present_time_;
   Time absent_time_ = 0;
   std::string last_location_;
-  // Unless empty, absent_time_ holds only for these LPs. The other two are the
-  // state of the bisection before that.
-  std::vector<LpIndex> local_lps_;
-  Interval local_interval_;
-  std::string local_start_location_;
+  // Of last_location_. The part is in none of them at missed_time_.
+  std::vector<LpIndex> near_lps_;
+  Time missed_time_ = kMaxTime;
+  Duration following_step_ = kFirstFollowingStep;
 };
 
 absl::Status get_part(ApiContext& context, HttpRequest& request,

@@ -1,13 +1,16 @@
 #include "api/query/reading_export.h"
 
+#include <fmt/compile.h>
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
 #include <numeric>
 #include <set>
 
 #include "base/compression.h"
 #include "base/record_codec.h"
+#include "base/time_text.h"
 #include "client/reading_json.h"
 #include "history/codec.h"
 #include "http/request_parsing.h"
@@ -26,44 +29,65 @@ constexpr int kExportCompressionLevel = 1;
 constexpr int kMaxAttemptCount = 10;
 constexpr Duration kRetryDelay = 200 * kMillisecond;
 
+char* write_text(std::string_view text, char* output) {
+  return std::copy(text.begin(), text.end(), output);
+}
+
+// Appends the part of a line that follows the sensor's name.
+void append_reading_fields(const Reading& reading, std::string& lines) {
+  constexpr std::size_t kMaxOtherSize = 64;
+  // NOLINTNEXTLINE(cppcoreguidelines-pro-type-member-init)
+  std::array<char, 2 * kFormattedTimeSize + kMaxNumberJsonSize + kMaxOtherSize>
+      buffer;
+  char* end =
+      write_time(reading.time, write_text(R"(,"time":")", buffer.data()));
+  end = write_text(R"(","value":)", end);
+  if (reading.value.get_type() == Value::Type::kNumber) {
+    end = write_number_json(reading.value.get_number(), end);
+  } else {
+    lines.append(buffer.data(),
+                 std::exchange(end, buffer.data()) - buffer.data());
+    append_value_json(lines, reading.value);
+  }
+  end = fmt::format_to(write_text(R"(,"sequence":)", end), FMT_COMPILE("{}"),
+                       reading.sequence);
+  if (reading.value.is_resent()) {
+    end = write_time(reading.get_original_time(),
+                     write_text(R"(,"original_time":")", end));
+    *end++ = '"';
+  }
+  lines.append(buffer.data(), write_text("}\n", end) - buffer.data());
+}
+
 // Skips the readings that had other names than those in `selection`.
 std::string format_lines(const plant::PlantDefinition& plant,
                          const ExportSelection& selection,
                          std::span<const Reading> readings) {
   constexpr std::size_t kTypicalLineBytes = 128;
+  constexpr std::size_t kPrefetchDistance = 8;
   std::string lines;
   lines.reserve(readings.size() * kTypicalLineBytes);
   // In a loop of their own, the cache misses of the names overlap.
-  std::vector<std::string_view> names(readings.size());
+  std::vector<std::string_view> names(readings.size() + kPrefetchDistance);
   const std::uint32_t revision = plant.find_revision(readings.front().time);
   for (std::size_t index = 0; index < readings.size(); ++index) {
     if (readings[index].sensor < plant.sensors.size() &&
         revision == plant.revision) {
       names[index] = plant.sensor_names.get_name(readings[index].sensor);
-      __builtin_prefetch(names[index].data());
     }
   }
-  for (const Reading& reading : readings) {
+  for (std::size_t index = 0; index < readings.size(); ++index) {
+    const Reading& reading = readings[index];
+    __builtin_prefetch(names[index + kPrefetchDistance].data());
     if (!selection.matches_names(plant, reading)) continue;
-    lines += R"({"sensor":)";
-    if (const auto name = names[&reading - readings.data()]; !name.empty()) {
-      append_json_string(lines, name);
+    lines += std::string_view(R"({"sensor":)");
+    if (!names[index].empty()) {
+      append_json_string(lines, names[index]);
     } else {
       append_json_string(
           lines, plant::get_sensor_name(plant, reading.sensor, reading.time));
     }
-    lines += R"(,"time":")";
-    lines += format_time(reading.time);
-    lines += R"(","value":)";
-    append_value_json(lines, reading.value);
-    lines += std::string_view(R"(,"sequence":)");
-    const fmt::format_int sequence(reading.sequence);
-    lines.append(sequence.data(), sequence.size());
-    if (reading.value.is_resent()) {
-      lines += fmt::format(R"(,"original_time":"{}")",
-                           format_time(reading.get_original_time()));
-    }
-    lines += "}\n";
+    append_reading_fields(reading, lines);
   }
   return lines;
 }

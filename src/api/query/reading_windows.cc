@@ -1,7 +1,10 @@
 #include "api/query/reading_windows.h"
 
 #include <algorithm>
+#include <array>
+#include <bit>
 #include <cmath>
+#include <numeric>
 #include <utility>
 
 #include "base/record_codec.h"
@@ -24,7 +27,8 @@ constexpr double kMaxWindowGrowth = 8;
 struct ResultHeader {
   // The time through which the result is complete, or kMaxTime if that is `to`.
   Time complete_time = kMaxTime;
-  // The number of readings, as a fraction of the mapper's limit.
+  std::uint64_t reading_count = 0;
+  // That count, as a fraction of the mapper's limit.
   double usage = 0;
 };
 
@@ -44,7 +48,7 @@ class WindowMapper : public SegmentMapper, private SegmentVisitor {
   SegmentVisitor& get_visitor() override { return *this; }
   std::optional<std::string> finish_mapping() override {
     return encode_record(
-               ResultHeader{complete_time_,
+               ResultHeader{complete_time_, reading_count_,
                             static_cast<double>(reading_count_) / max_count_}) +
            columns_.SerializeAsString();
   }
@@ -74,6 +78,43 @@ bool is_lp_complete(const std::vector<std::string>& segments) {
   return std::ranges::all_of(segments, [](const std::string& segment) {
     return decode_record<ResultHeader>(segment).complete_time == kMaxTime;
   });
+}
+
+// A bucket sort by time in several passes, each of which moves the readings to
+// few enough positions for the cache. It needs no second array.
+void sort_readings(std::span<Reading> readings) {
+  constexpr std::size_t kBucketCount = 256;
+  constexpr std::size_t kMaxComparedCount = 24;
+  Time min_time = kMaxTime;
+  Time max_time = kMinTime;
+  for (const Reading& reading : readings) {
+    min_time = std::min(min_time, reading.time);
+    max_time = std::max(max_time, reading.time);
+  }
+  if (readings.size() <= kMaxComparedCount || min_time == max_time)
+    return std::sort(readings.begin(), readings.end(), ReadingOrder());
+  const int shift = std::bit_width(
+      static_cast<std::uint64_t>(max_time - min_time) / kBucketCount);
+  const auto get_bucket = [=](const Reading& reading) {
+    return static_cast<std::uint64_t>(reading.time - min_time) >> shift;
+  };
+  std::array<std::size_t, kBucketCount> ends{};
+  for (const Reading& reading : readings) ++ends[get_bucket(reading)];
+  std::array<std::size_t, kBucketCount> positions{};
+  std::exclusive_scan(ends.begin(), ends.end(), positions.begin(),
+                      std::size_t{0});
+  std::partial_sum(ends.begin(), ends.end(), ends.begin());
+  for (std::size_t bucket = 0, begin = 0; bucket < kBucketCount; ++bucket) {
+    // Each swap is final for one reading, and independent of the previous one.
+    while (positions[bucket] < ends[bucket]) {
+      for (std::size_t index = positions[bucket]; index < ends[bucket]; ++index)
+        std::swap(readings[index],
+                  readings[positions[get_bucket(readings[index])]++]);
+    }
+    if (ends[bucket] > begin + 1)
+      sort_readings(readings.subspan(begin, ends[bucket] - begin));
+    begin = ends[bucket];
+  }
 }
 
 Duration get_segment_duration(const ApiContext& context) {
@@ -184,27 +225,30 @@ void ReadingWindows::deliver_window() {
 ReadingWindows::Window ReadingWindows::merge_window(const HistoryResult& lps,
                                                     Time end_time) {
   Window window{.end_time = end_time};
+  std::size_t reading_count = 0;
   for (const auto& segments : lps) {
     for (const std::string& segment : segments) {
       const auto header = decode_record<ResultHeader>(segment);
       window.end_time = std::min(window.end_time, header.complete_time);
       window.usage = std::max(window.usage, header.usage);
+      reading_count += header.reading_count;
     }
   }
+  window.readings.reserve(reading_count);
+  pb::Readings columns;
   for (const auto& segments : lps) {
     for (const std::string& segment : segments) {
-      pb::Readings columns;
       TWINWARP_CHECK(
           columns.ParseFromArray(segment.data() + sizeof(ResultHeader),
                                  segment.size() - sizeof(ResultHeader)));
-      for (const Reading& reading : unpack_readings(columns)) {
-        if (reading.time <= window.end_time) window.readings.push_back(reading);
-      }
+      const std::vector<Reading> readings = unpack_readings(columns);
+      window.readings.insert(window.readings.end(), readings.begin(),
+                             std::ranges::upper_bound(readings, window.end_time,
+                                                      {}, &Reading::time));
     }
   }
   // The results of one LP are in order.
-  if (lps.size() > 1)
-    std::sort(window.readings.begin(), window.readings.end(), ReadingOrder());
+  if (lps.size() > 1) sort_readings(window.readings);
   return window;
 }
 
