@@ -24,6 +24,7 @@ constexpr std::size_t kMaxBlockEntryCount = 16'384;
 // A segment with more has mostly readings, which a block would not shrink.
 constexpr std::size_t kMaxSourceFrameCount = 16;
 constexpr std::size_t kBlockPartReadingCount = 4096;
+constexpr int kBlockCompressionLevel = 9;
 
 // Returns nothing for a link, a span, a block or a large segment.
 std::optional<Segment> decode_source(const std::string& encoded) {
@@ -84,6 +85,17 @@ bool fits_into_block(const Segment& merged, const Segment& next) {
              kMaxBlockEntryCount;
 }
 
+// Compresses the streams of a serialized pb::PackedHistory further.
+std::string compress_streams(const std::string& packed_history) {
+  pb::PackedHistory message;
+  TWINWARP_CHECK(message.ParseFromString(packed_history));
+  for (std::string& stream : *message.mutable_streams()) {
+    stream = compress_bytes(decompress_bytes(stream).value(),
+                            kBlockCompressionLevel);
+  }
+  return message.SerializeAsString();
+}
+
 // Returns "" if the entries cannot be packed.
 std::string encode_span(const Segment& merged) {
   EntryCollector collector(merged.checkpoint.snapshot, kMaxTime,
@@ -97,10 +109,11 @@ std::string encode_span(const Segment& merged) {
       .checkpoint = merged.checkpoint,
       .readings = merged.readings,
       .version = merged.version,
-      .packed_history = collector.pack_block(),
+      .packed_history = compress_streams(collector.pack_block()),
       .compressed_checkpoint = {
           snapshot.time, merged.version,
-          compress_bytes(pack_snapshot(snapshot).SerializeAsString())}};
+          compress_bytes(pack_snapshot(snapshot).SerializeAsString(),
+                         kBlockCompressionLevel)}};
   SegmentEncoder encoder(kMaxTime);
   encoder.use_long_parts(kBlockPartReadingCount);
   while (encoder.encode_part(span)) count_work_steps(kBlockPartReadingCount);

@@ -34,11 +34,16 @@ absl::Status HistoryUnpacker::open_block(std::string_view block) {
     return absl::DataLossError("packed history is not a valid message");
   }
   for (int stream = 0; stream < packed::kStreamCount; ++stream) {
-    TWINWARP_ASSIGN_OR_RETURN(inputs_[stream].bytes,
+    Input& input = inputs_[stream];
+    TWINWARP_ASSIGN_OR_RETURN(input.bytes,
                               decompress_bytes(message.streams(stream)));
+    input.next = reinterpret_cast<const std::uint8_t*>(input.bytes.data());
+    input.end = input.next + input.bytes.size();
   }
   // An operation has two or three bytes.
-  operations_.reserve(inputs_[packed::kTemplates].bytes.size() / 2);
+  // NOLINTNEXTLINE(modernize-avoid-c-arrays)
+  operations_ = std::make_unique_for_overwrite<Operation[]>(
+      inputs_[packed::kTemplates].bytes.size() / 2 + 1);
   time_ = message.begin_time();
   remaining_count_ = message.entry_count();
   if (remaining_count_ > 0) read_header();
@@ -59,13 +64,22 @@ absl::StatusOr<bool> HistoryUnpacker::unpack_entries(Time time,
 
 inline std::uint8_t HistoryUnpacker::read_byte(packed::Stream stream) {
   Input& input = inputs_[stream];
-  if (input.offset < input.bytes.size()) return input.bytes[input.offset++];
+  if (input.next < input.end) [[likely]]
+    return *input.next++;
   is_damaged_ = true;
   return 0;
 }
 
 inline std::uint64_t HistoryUnpacker::read_varint(packed::Stream stream) {
   std::uint64_t value = 0;
+  // Most values have one or two bytes, which a branch would mispredict.
+  if (Input& input = inputs_[stream];
+      input.end - input.next >= 2 && (input.next[0] & input.next[1]) < 0x80) {
+    const std::uint64_t continues = input.next[0] >> 7;
+    value = (input.next[0] & 0x7f) | (input.next[1] * continues) << 7;
+    input.next += 1 + continues;
+    return value;
+  }
   for (int shift = 0; shift < 64; shift += 7) {
     const std::uint64_t byte = read_byte(stream);
     value |= (byte & 0x7f) << shift;
@@ -86,24 +100,31 @@ packed::Word HistoryUnpacker::read_literal() {
 
 void HistoryUnpacker::read_template() {
   const std::uint64_t size = read_varint(packed::kTemplates);
-  const Input& input = inputs_[packed::kTemplates];
-  const std::uint64_t end = input.offset + size;
-  Template& result = templates_.emplace_back();
-  result.flags = read_byte(packed::kTemplates);
-  result.begin = operations_.size();
-  for (std::uint32_t offset = 0; input.offset < end && !is_damaged_;) {
-    const std::uint8_t gap = read_byte(packed::kTemplates);
+  Input& input = inputs_[packed::kTemplates];
+  const std::uint32_t begin = templates_.empty() ? 0 : templates_.back().end;
+  Template& result = templates_.emplace_back(Template{0, begin, begin});
+  is_damaged_ |= size == 0 || std::cmp_greater(size, input.end - input.next);
+  if (is_damaged_) return;
+  // The loop uses only local variables, and has no branch on the opcode.
+  const std::uint8_t* next = input.next;
+  const std::uint8_t* const end = input.next += size;
+  result.flags = *next++;
+  Operation* operation = &operations_[begin];
+  std::uint64_t offset = 0;
+  std::uint8_t max_opcode = 0;
+  while (end - next >= 2) {
+    const std::uint8_t gap = *next++;
     offset += gap;
-    is_damaged_ |= offset > kMaxStateSize;
     if (gap == packed::kLongGap) continue;
-    Operation operation{offset++, read_byte(packed::kTemplates)};
-    is_damaged_ |= operation.opcode >= packed::kOpcodeCount;
-    if (operation.opcode >= packed::kAddToHalves) {
-      operation.immediate = read_byte(packed::kTemplates);
-    }
-    operations_.push_back(operation);
+    const std::uint8_t opcode = *next++;
+    max_opcode = std::max(max_opcode, opcode);
+    // At the end of the stream, this is the terminator of the string.
+    *operation++ = {static_cast<std::uint32_t>(offset++), opcode, *next};
+    next += opcode >= packed::kAddToHalves ? 1 : 0;
   }
-  result.end = operations_.size();
+  is_damaged_ = next != end || offset > kMaxStateSize ||
+                max_opcode >= packed::kOpcodeCount;
+  result.end = operation - operations_.get();
 }
 
 void HistoryUnpacker::read_header() {
@@ -161,15 +182,16 @@ void HistoryUnpacker::unpack_entry(Time time, Segment* entries) {
 void HistoryUnpacker::apply_template(std::span<packed::Word> words,
                                      packed::Object& object) {
   using packed::Word;
-  const std::span operations(operations_.begin() + template_.begin,
-                             operations_.begin() + template_.end);
+  const std::span operations(&operations_[template_.begin],
+                             template_.end - template_.begin);
   if (!operations.empty() && operations.back().offset >= words.size()) {
     is_damaged_ = true;
     return;
   }
-  for (const Operation& operation : operations) {
-    recent_.add_word(words[operation.offset]);
-  }
+  std::uint8_t recent_end = recent_.end;
+  for (const Operation& operation : operations)
+    recent_end = recent_.store_word(recent_end, words[operation.offset]);
+  recent_.end = recent_end;
   std::array<Word, packed::kBaseCount> bases = {0, static_cast<Word>(time_), 0};
   Word elapsed = 0;
   Word microseconds = 0;

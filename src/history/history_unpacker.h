@@ -3,6 +3,7 @@
 #include <array>
 #include <cstddef>
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <span>
 #include <string>
@@ -45,12 +46,13 @@ class HistoryUnpacker {
  private:
   struct Input {
     std::string bytes;
-    std::size_t offset = 0;
+    const std::uint8_t* next = nullptr;
+    const std::uint8_t* end = nullptr;
   };
   struct Operation {
-    std::uint32_t offset = 0;
-    std::uint8_t opcode = 0;
-    std::uint8_t immediate = 0;
+    std::uint32_t offset;
+    std::uint8_t opcode;
+    std::uint8_t immediate;
   };
   struct Template {
     std::uint8_t flags = 0;
@@ -79,7 +81,8 @@ class HistoryUnpacker {
   std::pmr::monotonic_buffer_resource arena_;
   std::vector<packed::Object> objects_;
   std::vector<Template> templates_;
-  std::vector<Operation> operations_;
+  // NOLINTNEXTLINE(modernize-avoid-c-arrays): a vector would initialize them.
+  std::unique_ptr<Operation[]> operations_;
   packed::RecentWords recent_;
   // The skipped events that are due after the time of unpack_entries.
   std::vector<Event> pending_events_;
