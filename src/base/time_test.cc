@@ -32,6 +32,15 @@ TEST(TimeTest, ConvertsTimesThatShareTheirSecond) {
   }
 }
 
+TEST(TimeTest, FormatsTimesThatShareTheirHour) {
+  for (Duration offset = 0; offset < 3 * kHour; offset += 1'234'567'891) {
+    const Time time = 1'800'000'000 * kSecond + offset;
+    ASSERT_EQ(format_time(time),
+              absl::FormatTime("%Y-%m-%dT%H:%M:%E9SZ",
+                               absl::FromUnixNanos(time), absl::UTCTimeZone()));
+  }
+}
+
 TEST(TimeTest, RefusesTimesWithoutOffsetOrOutOfRange) {
   for (const char* text : {"2027-01-07T10:00:00", "2500-01-01T00:00:00Z", "",
                            "99999999999999999999", "infinite-future"}) {

@@ -7,6 +7,7 @@
 #include "base/check.h"
 #include "base/compression.h"
 #include "history/sensor_columns.h"
+#include "kernel/snapshot.h"
 
 namespace twinwarp {
 namespace {
@@ -57,6 +58,11 @@ void check_round_trip(std::string_view input) {
   const pb::SensorColumns columns = pack_sensor_columns(readings);
   TWINWARP_CHECK(unpack_sensor_columns(columns, {}).value() == readings);
   if (readings.empty()) return;
+  const Time time = readings[readings.size() / 2].time;
+  std::uint64_t digest = 0;
+  for (const Reading& reading : readings)
+    digest += reading.time <= time ? hash_reading(reading) : 0;
+  TWINWARP_CHECK(hash_sensor_columns(columns, time).value() == digest);
   const SensorIndex sensor = readings.back().sensor;
   std::erase_if(readings, [&](const auto& x) { return x.sensor != sensor; });
   TWINWARP_CHECK(unpack_sensor_columns(columns, {sensor}).value() == readings);

@@ -23,6 +23,7 @@ from checker.promises import check_record
 from checker.workload import ACTIVITIES, Workload
 from harness.deployment import Deployment, add_deployment_options, open_deployment
 from harness.faults import PROCESS_FAULTS
+from harness.segment_files import wait_for_blocks
 from harness.stall_faults import STALL_FAULTS
 
 _DISK_SIZE_BYTES = 4 << 30
@@ -46,6 +47,11 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--activities", nargs="*", choices=ACTIVITIES, default=[])
     parser.add_argument("--rate", type=int, default=1000, help="recorded readings/s")
     parser.add_argument("--feed-rate", type=int, default=0, help="added readings/s")
+    parser.add_argument(
+        "--wait-for-blocks",
+        action="store_true",
+        help="injects faults once the first 128 segments are compacted",
+    )
     parser.add_argument("--ignore-lag", action="store_true", help="for a busy machine")
     parser.add_argument("--skip-verify", action="store_true", help="at a high rate")
     parser.add_argument("--check", type=Path, help="only checks this earlier --output")
@@ -62,6 +68,8 @@ def record_run(
         print("recording", file=sys.stderr)
         if deployment.cluster and options.upgrade_from:
             upgrade_cluster(deployment.cluster, workload.recorder)
+        if deployment.cluster and options.wait_for_blocks:
+            wait_for_blocks(deployment.cluster)
         if deployment.cluster and options.faults:
             schedule = (options.faults, options.duration, options.seed)
             inject_faults(deployment.cluster, workload.recorder, *schedule)

@@ -36,6 +36,8 @@ struct WriteEndpoint {
   // The others are only for the protocol thread.
   IgnoredCounts ignored;
   HeartbeatTable heartbeats;
+  std::shared_ptr<KnownLines> known_lines;
+  std::weak_ptr<const plant::PlantDefinition> known_lines_plant;
 };
 
 struct WriteOptions {
@@ -89,6 +91,11 @@ absl::StatusOr<WriteOptions> parse_options(const HttpRequest& request) {
                             parse_boolean_parameter(request, "resend_late",
                                                     max_disorder.has_value()));
   TWINWARP_ASSIGN_OR_RETURN(FieldOptions fields, parse_field_options(request));
+  std::string key_prefix;
+  for (const char* name : {"quality_field", "quality_codes", "ignore_fields"}) {
+    const std::string_view text = request.find_query(name).value_or("");
+    key_prefix += fmt::format("{}:{}", text.size(), text);
+  }
   return WriteOptions{
       .source = std::string(request.find_query("source").value_or("")),
       .max_disorder = max_disorder,
@@ -96,7 +103,8 @@ absl::StatusOr<WriteOptions> parse_options(const HttpRequest& request) {
       .resends_late_states = resends_late_states,
       .format = {.precision = precisions.at(name),
                  .fields = std::move(fields),
-                 .max_item_count = kMaxReadingsPerRequest}};
+                 .max_item_count = kMaxReadingsPerRequest,
+                 .key_prefix = std::move(key_prefix)}};
 }
 
 IngestRequest create_ingest_request(const plant::PlantDefinition& plant,
@@ -160,6 +168,8 @@ absl::StatusOr<ParsedWrite> parse_write_request(
     spdlog::warn("line protocol: {}", warning);
   ParsedWrite parsed{.ignored = lines.batch.ignored,
                      .unconfirmed_bindings = bindings.list_own_bindings()};
+  if (parsed.unconfirmed_bindings.empty())
+    options.format.known_lines->add_lines(std::move(lines.new_lines));
   std::erase_if(parsed.unconfirmed_bindings, [&](const SeriesBinding& binding) {
     const auto sensor = plant::find_sensor(*plant, binding.sensor);
     return binding.tag == kContestedTag ||
@@ -258,11 +268,18 @@ absl::StatusOr<Time> get_arrival_time(const TwinService& service) {
 // Parses `body` again if the cluster gives a sensor to another series.
 void start_write(ApiContext& context,
                  const std::shared_ptr<WriteEndpoint>& endpoint,
-                 const WriteOptions& options,
+                 WriteOptions options,
                  const std::shared_ptr<const std::string>& body,
                  const Responder& responder) {
+  const auto plant = context.get_plant();
+  if (endpoint->known_lines_plant.lock() != plant ||
+      endpoint->known_lines->is_outdated()) {
+    endpoint->known_lines = std::make_shared<KnownLines>();
+    endpoint->known_lines_plant = plant;
+  }
+  options.format.known_lines = endpoint->known_lines;
   context.ingest_workers.run_task(
-      [plant = context.get_plant(), endpoint, options, body] {
+      [plant, endpoint, options, body] {
         return parse_write_request(plant, *endpoint, options, *body);
       },
       [=, &context](absl::StatusOr<ParsedWrite> parsed) {

@@ -36,9 +36,9 @@ constexpr auto kTrueLiterals =
 constexpr auto kFalseLiterals =
     std::to_array<std::string_view>({"f", "F", "false", "False", "FALSE"});
 
-absl::StatusOr<RawValue> parse_field_value(const Field& field) {
-  const std::string_view text = field.text;
-  if (field.is_string) return RawValue(text);
+absl::StatusOr<RawValue> parse_field_value(std::string_view text,
+                                           bool is_string) {
+  if (is_string) return RawValue(text);
   const std::string_view digits = text.substr(0, text.size() - 1);
   if (text.ends_with('i')) {
     const auto integer = parse_exact_number<std::int64_t>(digits);
@@ -131,6 +131,25 @@ class PointDecoder {
     add_value({}, name, sample);
   }
 
+  // Returns nothing unless `line` is the decoded one, and each of its values
+  // has become a reading of good quality.
+  KnownFields take_known_fields(const SplitLine& line) {
+    const auto is_equal = [](const auto& left, const auto& right) {
+      return left.text == right.text && left.is_string == right.is_string;
+    };
+    if (values_.empty() || good_values_.size() != values_.size() ||
+        !std::ranges::equal(line.fields, point_.fields, is_equal)) {
+      return {};
+    }
+    KnownFields fields(point_.fields.size());
+    for (std::size_t index = 0; index < fields.size(); ++index)
+      fields[index].text = point_.fields[index].text;
+    for (std::size_t index = 0; index < values_.size(); ++index)
+      fields[values_[index] - point_.fields.data()] =
+          std::move(good_values_[index]);
+    return fields;
+  }
+
  private:
   bool has_field(std::string_view key) {
     if (keys_.empty()) {
@@ -200,7 +219,8 @@ class PointDecoder {
                                 absl::StatusOr<bool>(entry->second));
     }
     if (sample->is_good) {
-      TWINWARP_ASSIGN_OR_RETURN(sample->value, parse_field_value(field));
+      TWINWARP_ASSIGN_OR_RETURN(sample->value,
+                                parse_field_value(field.text, field.is_string));
     }
     return sample;
   }
@@ -227,7 +247,11 @@ class PointDecoder {
       time = sample->time;
       tag = name.tag;
     }
-    builder_.add_sample(*sensor, complete_sample(field, sample));
+    const absl::StatusOr<Sample> completed = complete_sample(field, sample);
+    if (builder_.add_sample(*sensor, completed) && completed->is_good &&
+        good_values_.size() < kMaxKeptNameCount) {
+      good_values_.push_back({sensor, name.tag});
+    }
   }
 
   InfluxPoint& point_;
@@ -238,6 +262,7 @@ class PointDecoder {
   std::vector<const Field*> values_;
   // Of the first entries of values_.
   std::vector<SeriesName> names_;
+  KnownFields good_values_;
   // Filled on demand.
   absl::flat_hash_set<std::string_view> keys_;
   std::optional<bool> has_oee_figures_;
@@ -247,20 +272,64 @@ class PointDecoder {
   bool has_value_field_ = false;
 };
 
-absl::StatusOr<Sample> create_sample(const InfluxPoint& point,
+absl::StatusOr<Sample> create_sample(std::optional<std::int64_t> timestamp,
                                      std::uint32_t line_index,
                                      const LineProtocolOptions& options) {
   // Lines without a timestamp share one, and none of them is a repeat.
   Sample sample{.time = options.arrival_time, .sequence = line_index};
-  if (!point.timestamp) return sample;
+  if (!timestamp) return sample;
   sample.sequence.reset();
-  if (__builtin_mul_overflow(*point.timestamp, options.precision,
-                             &sample.time)) {
+  if (__builtin_mul_overflow(*timestamp, options.precision, &sample.time)) {
     return absl::InvalidArgumentError(
         fmt::format("timestamp={} is out of range for a precision of {}",
-                    *point.timestamp, format_duration(options.precision)));
+                    *timestamp, format_duration(options.precision)));
   }
   return sample;
+}
+
+bool has_newest_revision(const BatchBuilder& builder, Time time) {
+  return builder.get_plant().find_revision(time) ==
+         builder.get_plant().revision;
+}
+
+// Does what a PointDecoder would, or returns false and changes nothing.
+bool decode_known_line(const SplitLine& line, std::uint32_t line_index,
+                       const LineProtocolOptions& options,
+                       BatchBuilder& builder, LastPoints& last_points) {
+  const KnownFields* const fields = options.known_lines->find_fields(line.key);
+  if (fields == nullptr) return false;
+  const auto timestamp = parse_exact_number<std::int64_t>(line.timestamp);
+  absl::StatusOr<Sample> sample = create_sample(timestamp, line_index, options);
+  if ((!timestamp && !line.timestamp.empty()) || !sample.ok() ||
+      !has_newest_revision(builder, sample->time)) {
+    return false;
+  }
+  for (std::size_t index = 0; index < fields->size(); ++index) {
+    const auto& [sensor, text] = (*fields)[index];
+    if (!sensor) {
+      if (text != line.fields[index].text) return false;
+    } else if (const auto last = last_points.find(*sensor);
+               last != last_points.end() && last->second.second != text) {
+      return false;
+    }
+  }
+  builder.select_time(sample->time);
+  for (std::size_t index = 0; index < fields->size(); ++index) {
+    const auto& [sensor, tag] = (*fields)[index];
+    if (!sensor) continue;
+    auto& [last_time, last_tag] = last_points[*sensor];
+    last_time = sample->time;
+    last_tag = tag;
+    const auto [text, is_string] = line.fields[index];
+    if (auto value = parse_field_value(text, is_string); value.ok()) {
+      sample->value = *std::move(value);
+      builder.add_sample(*sensor, sample);
+    } else {
+      builder.add_sample(*sensor, value.status());
+    }
+    truncate_last_message(builder.get_batch());
+  }
+  return true;
 }
 
 absl::Status check_series_size(const InfluxSeries& series) {
@@ -289,29 +358,49 @@ absl::StatusOr<DecodedLines> decode_line_protocol(
   // Most requests have one line for each sensor.
   LastPoints last_points(std::min<std::size_t>(std::ranges::count(text, '\n'),
                                                kMaxReservedPointCount));
-  for (std::uint32_t index = 0; !text.empty(); ++index) {
+  KnownLines::Lines new_lines;
+  SplitLine split;
+  for (std::uint32_t index = 0;
+       !text.empty() && !exceeds_item_count(batch, options.max_item_count);
+       ++index) {
     builder.set_index(index);
+    const bool is_split =
+        options.known_lines && split.split_line(text, options.key_prefix);
+    if (is_split &&
+        decode_known_line(split, index, options, builder, last_points)) {
+      text.remove_prefix(split.size);
+      continue;
+    }
     auto line = consume_point(text);
     if (line.ok() && !*line) continue;
     const absl::Status status =
         line.ok() ? check_series_size((*line)->series) : line.status();
     if (!status.ok()) {
       builder.add_invalid(std::string(status.message()));
-    } else if (const auto sample = create_sample(**line, index, options);
-               sample.ok() &&
-               (*line)->series.measurement == kHeartbeatMeasurement) {
-      heartbeat_time = std::max(heartbeat_time, std::optional(sample->time));
-    } else {
-      if (sample.ok()) resolver.select_time(sample->time);
-      PointDecoder(**line, options, builder, last_points)
-          .decode_point(sample, options.max_item_count);
+      continue;
     }
-    if (exceeds_item_count(batch, options.max_item_count)) {
-      return absl::ResourceExhaustedError(fmt::format(
-          "body exceeds the limit of {} readings", options.max_item_count));
+    const auto sample = create_sample((*line)->timestamp, index, options);
+    if (sample.ok() && (*line)->series.measurement == kHeartbeatMeasurement) {
+      heartbeat_time = std::max(heartbeat_time, std::optional(sample->time));
+      continue;
+    }
+    if (sample.ok()) resolver.select_time(sample->time);
+    const std::uint64_t ignored_count = batch.ignored.get_total_count();
+    PointDecoder decoder(**line, options, builder, last_points);
+    decoder.decode_point(sample, options.max_item_count);
+    if (is_split && sample.ok() && has_newest_revision(builder, sample->time) &&
+        batch.ignored.get_total_count() == ignored_count &&
+        new_lines.size() < kMaxReservedPointCount) {
+      if (KnownFields fields = decoder.take_known_fields(split);
+          !fields.empty())
+        new_lines.emplace_back(split.key, std::move(fields));
     }
   }
-  return DecodedLines{std::move(batch), heartbeat_time};
+  if (exceeds_item_count(batch, options.max_item_count)) {
+    return absl::ResourceExhaustedError(fmt::format(
+        "body exceeds the limit of {} readings", options.max_item_count));
+  }
+  return DecodedLines{std::move(batch), heartbeat_time, std::move(new_lines)};
 }
 
 }  // namespace twinwarp

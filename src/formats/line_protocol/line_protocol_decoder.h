@@ -1,11 +1,14 @@
 #pragma once
 
 #include <cstddef>
+#include <memory>
 #include <optional>
+#include <string>
 #include <string_view>
 
 #include "absl/status/statusor.h"
 #include "formats/batch_builder.h"
+#include "formats/line_protocol/known_lines.h"
 #include "formats/series/field_names.h"
 
 namespace twinwarp {
@@ -21,6 +24,10 @@ struct LineProtocolOptions {
   std::size_t max_item_count = SIZE_MAX;
   // If set, compares the tags of each sensor across requests.
   ContextMonitor* context_monitor = nullptr;
+  // If set, it saves work and changes no result.
+  std::shared_ptr<KnownLines> known_lines;
+  // Precedes the keys of known_lines. It must determine `fields`.
+  std::string key_prefix;
 };
 
 struct DecodedLines {
@@ -29,6 +36,8 @@ struct DecodedLines {
   ReadingBatch batch;
   // The newest timestamp of a line of the measurement "twinwarp_heartbeat".
   std::optional<Time> heartbeat_time;
+  // May be added to known_lines if all of the resolver's bindings are final.
+  KnownLines::Lines new_lines;
 };
 
 // Converts each field of `text` to a reading. Fails with kResourceExhausted

@@ -12,11 +12,22 @@ using testing::HasSubstr;
 
 class LineProtocolTest : public testing::Test {
  public:
-  // Decodes one request.
+  // Decodes one request. A second pass, with its lines known, must have the
+  // same result.
   DecodedLines decode_lines(std::string_view text) {
     const SeriesResolver resolver(get_test_plant(), tag_map, bindings,
                                   {.is_same_series = is_same_influx_series});
-    return decode_line_protocol(text, resolver, options).value();
+    DecodedLines expected =
+        decode_line_protocol(text, resolver, options).value();
+    LineProtocolOptions caching = options;
+    caching.known_lines = std::make_shared<KnownLines>();
+    caching.context_monitor = nullptr;
+    caching.known_lines->add_lines(
+        decode_line_protocol(text, resolver, caching)->new_lines);
+    EXPECT_EQ(
+        format_batch(decode_line_protocol(text, resolver, caching)->batch),
+        format_batch(expected.batch));
+    return expected;
   }
 
   std::vector<std::string> format_lines(std::string_view text) {
@@ -36,6 +47,26 @@ TEST_F(LineProtocolTest, ParsesEachFieldType) {
                   "weld.fault@1=false", R"(seal.body@1="x\\y\" z,=")"));
   EXPECT_THAT(format_lines("m seal.body=9007199254740993i 1"),
               ElementsAre(R"(seal.body@1="9007199254740993")"));
+}
+
+TEST_F(LineProtocolTest, KnownLinesTakeOtherValuesButNoOtherQualityOrSeries) {
+  options.known_lines = std::make_shared<KnownLines>();
+  options.known_lines->add_lines(
+      decode_lines("m,sensor=a value=1,Quality=\"Good\" 1\n"
+                   "weld,host=x b=1 1\nweld,host=y b=1 2")
+          .new_lines);
+
+  const DecodedLines lines = decode_lines(
+      "m,sensor=a value=2,Quality=\"Good\" 2\n"
+      "m,sensor=a value=3,Quality=\"Bad\" 3\n"
+      "m,sensor=a value=x,Quality=\"Good\" 4\n"
+      "weld,host=x b=5 5\nweld,host=y b=6 5");
+
+  EXPECT_TRUE(lines.new_lines.empty());
+  EXPECT_THAT(
+      format_batch(lines.batch),
+      ElementsAre("a@2=2", "a@3=null", "weld.b@5=5",
+                  HasSubstr("value=x must be"), HasSubstr("would merge")));
 }
 
 TEST_F(LineProtocolTest, KeepsNanosecondTimestampsExact) {

@@ -156,6 +156,33 @@ def test_body_is_traced_while_present_and_after_it_has_left(line_api, fault_time
     assert departure - MILLISECOND <= parse_time(later["last_seen"]) < departure
 
 
+def test_departed_body_is_followed_through_many_lps(start_cluster):
+    names = ["in", *(f"station-{index}" for index in range(20)), "out"]
+    objects = [{"name": "in", "type": "source", "next": [names[1]], "lp": 0}]
+    objects += [
+        {"name": name, "type": "station", "next": [names[lp + 1]], "lp": lp}
+        | {"cycle_time": f"{5 + 7 * (lp % 9)}s"}
+        for lp, name in enumerate(names[1:-1], 1)
+    ]
+    objects += [{"name": "out", "type": "sink", "lp": 0}]
+    cluster = start_cluster(
+        *("--initial-downtime=1h", "--forecast-horizon=0s"),
+        plant={"format": 1, "objects": objects},
+        node_count=1,
+    )
+    start_time = parse_time(cluster.get_json("/v1/status")["start_time"])
+    cluster.wait_for_commit(start_time + 3600 * SECOND)
+
+    for serial_number in (0, 3, 20):
+        path = f"/v1/parts/P0-{serial_number}"
+        trace = cluster.get_json(path)
+        assert not trace["present"]
+        assert [x["object"] for x in trace["locations"]][:20] == names[-2:0:-1]
+        last_time = parse_time(trace["last_seen"])
+        assert cluster.get_json(f"{path}?at={last_time}")["present"]
+        assert not cluster.get_json(f"{path}?at={last_time + MILLISECOND}")["present"]
+
+
 def test_catalogs_describe_the_plant(line_api, fault_time):
     sensors = line_api.get_json("/v1/sensors")["sensors"]
     assert sensors == [

@@ -82,6 +82,14 @@ def test_guarantees_hold_after_downtime_and_live_damage(tmp_path):
 
 
 @requires_virtual_devices
+def test_guarantees_hold_during_compaction(tmp_path):
+    options = ("--seed=10", "--cluster-options=--segment-duration=100ms")
+    options += ("--objects=300", "--lps=5", "--wait-for-blocks")
+    faults = ["wipe", "damage", "full-disk", "power-cut"]
+    assert_guarantees_hold(tmp_path, faults, *options)
+
+
+@requires_virtual_devices
 @pytest.mark.parametrize("layout", ["--zones=3", "--zones=2 --tiebreaker"])
 def test_guarantees_hold_when_zones_are_lost(tmp_path, layout):
     options = ("--seed=8", "--nodes=9", "--feed-rate=1000")

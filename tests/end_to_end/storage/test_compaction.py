@@ -1,43 +1,15 @@
 """Blocks give the answers of the segments that they replace."""
 
 import json
-import struct
 import time
-from pathlib import Path
 
 import pytest
 
 from end_to_end.backup.test_backup import SECOND, create_backup, damage_segment
-from local_cluster import parse_time, run_twinwarp, run_twinwarp_json, wait_until
+from harness.segment_files import list_first_files, list_offsets, wait_for_blocks
+from local_cluster import parse_time, run_twinwarp, run_twinwarp_json
 
 OPTIONS = ("--segment-duration=100ms", "--forecast-horizon=0s")
-# The layout of a segment file is in docs/internals/formats.md.
-TABLE_FORMAT = "<256Q"
-
-
-def list_first_files(cluster):
-    """Returns the node and the first segment file of each replica."""
-    return [
-        (node, Path(cluster.nodes[node]["data_dir"], f"database/segments/{lp}/0"))
-        for lp, entry in enumerate(cluster.get_json("/v1/status")["lps"])
-        for node in entry["replicas"]
-    ]
-
-
-def list_offsets(path):
-    return struct.unpack_from(TABLE_FORMAT, path.read_bytes())[::2]
-
-
-def is_compacted(path):
-    try:
-        offsets = list_offsets(path)
-    except (FileNotFoundError, struct.error):
-        return False
-    return all(offsets) and len(set(offsets)) < 16
-
-
-def wait_for_blocks(cluster):
-    wait_until(lambda: all(is_compacted(x) for _, x in list_first_files(cluster)))
 
 
 def read_answers(cluster, first_time, last_time, node=0):
