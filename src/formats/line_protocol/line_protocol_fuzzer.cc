@@ -5,7 +5,8 @@ namespace twinwarp {
 namespace {
 
 // The seed file `typical` has them too.
-constexpr std::string_view kTypicalLines = R"(weld b=1.5,current=2i,fault=f 1000000
+constexpr std::string_view kTypicalLines =
+    R"(weld b=1.5,current=2i,fault=f 1000000
 weld,host=x b=2 1000000
 opcua,id=ns\=3\ s,sensor=a Quality="Good",value=1.5 2000000
 seal body="A 1",body_quality=192i
