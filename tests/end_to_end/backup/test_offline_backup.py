@@ -124,7 +124,9 @@ def test_lost_segments_are_named(killed, start_cluster, tmp_path):
     (interval,) = list_intervals(result)
     assert missing["lp"] == 3
     assert parse_time(missing["first_time"]) == killed.backup_interval[0]
-    assert parse_time(missing["last_time"]) + 1 == interval[0] < killed.commit_point
+    assert parse_time(missing["last_time"]) + 1 == interval[0] < interval[1]
+    # The cluster commits further while its nodes are being killed.
+    assert interval[1] >= killed.commit_point
     killed.check_restored_history(start_cluster, tmp_path / "backup", interval)
 
     extended = shutil.copytree(killed.root / "backup", tmp_path / "extended")
