@@ -157,7 +157,7 @@ def edit_manifest(directory, **changes):
     [
         (lambda root: flip_byte(root / "segments/packs/0-1"), '0-1" is damaged'),
         (lambda root: flip_byte(root / "genesis"), 'genesis" is damaged'),
-        (lambda root: (root / "segments/packs/0-0").unlink(), "lacks segment 0 of LP 0"),
+        (lambda root: (root / "segments/packs/0-0").unlink(), "segment 0 of LP 0"),
         (lambda root: (root / "manifest.json").unlink(), "is not a backup"),
         (lambda root: edit_manifest(root, format_version=9), "format_version=9"),
         (lambda root: edit_manifest(root, lp_count=69), "lp_count=69"),
