@@ -208,23 +208,20 @@ class Simulation {
                       return is_survivable || status.drained_nodes_size() > 1;
                     });
     if (!is_survivable) return;
-    // The bound on the lag needs a catch-up to have ended.
-    if (injector_.get_fault_count() == 0) {
-      wait_until("a catch-up did not end", [this] {
-        return environment_.get_time() - checker_.get_commit_point() <
-               kMaxHealthyLag;
-      });
-    }
     const Time loss_time = environment_.get_time();
     const ZoneLoss loss = begin_zone_loss(injector_.get_context());
-    wait_for_commit(loss_time + 100 * kMillisecond);
     // Earlier faults may have lengthened the timeouts.
-    if (const Duration lag = environment_.get_time() - loss_time;
-        lag > kMaxHealthyLag && !loss.is_partial &&
-        injector_.get_fault_count() == 0) {
-      report_stall("a zone loss took the commit lag to " +
-                   format_duration(lag));
+    if (!loss.is_partial && injector_.get_fault_count() == 0) {
+      for (const auto& source : sources_) source->set_avoided_nodes(loss.nodes);
+      wait_for_commit(loss_time + 100 * kMillisecond);
+      if (const Duration lag = environment_.get_time() - loss_time;
+          lag > kMaxHealthyLag) {
+        report_stall("a zone loss took the commit lag to " +
+                     format_duration(lag));
+      }
+      for (const auto& source : sources_) source->set_avoided_nodes({});
     }
+    wait_for_commit(loss_time + 100 * kMillisecond);
     environment_.run_for(random_.draw_index(2 * kSecond));
     wait_for_commit(environment_.get_time());
     if (const NodeIndex node =

@@ -32,19 +32,20 @@ ZoneLoss begin_zone_loss(FaultContext& context) {
         network.add_fault({[is_cut](NodeIndex first, NodeIndex second) {
           return is_cut(first, second) || is_cut(second, first);
         }});
-    return {[&network, id] { network.remove_fault(id); }, is_partial};
+    return {zones[0], [&network, id] { network.remove_fault(id); }, is_partial};
   }
   const FaultType& type =
       *std::ranges::find(get_fault_types(), kind, &FaultType::name);
   std::vector<FaultEnd> ends;
   for (const NodeIndex node : zones[0])
     ends.push_back(type.begin(context, node));
-  return {[&context, ends] {
-    const Duration max_delay =
-        context.random.draw_log_uniform(kMillisecond, 2 * kSecond);
-    for (const FaultEnd& end : ends)
-      schedule_return(context, context.random.draw_index(max_delay), end);
-  }};
+  return {zones[0], [&context, ends] {
+            const Duration max_delay =
+                context.random.draw_log_uniform(kMillisecond, 2 * kSecond);
+            for (const FaultEnd& end : ends)
+              schedule_return(context, context.random.draw_index(max_delay),
+                              end);
+          }};
 }
 
 }  // namespace twinwarp::simulator

@@ -1,10 +1,13 @@
 #pragma once
 
+#include <set>
+
 #include "simulator/faults.h"
 
 namespace twinwarp::simulator {
 
 struct ZoneLoss {
+  std::set<NodeIndex> nodes;
   FaultEnd end;
   // Some other zone still reaches the lost one, so recovery may take several
   // epochs.
