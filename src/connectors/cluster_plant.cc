@@ -17,9 +17,6 @@ namespace {
 
 using simdjson::dom::element;
 
-// Less than the lead of a switch, so that a new sensor is known before its
-// first reading.
-constexpr std::chrono::milliseconds kRevisionPollInterval{250};
 // A revision that a poll does not find begins at least this much later.
 constexpr Duration kMinRevisionLead = 400 * kMillisecond;
 
@@ -133,7 +130,7 @@ void RevisionWatcher::send_poll() {
 }
 
 void RevisionWatcher::schedule_poll() {
-  timer_.expires_after(kRevisionPollInterval);
+  timer_.expires_after(std::chrono::nanoseconds(options_.poll_interval));
   timer_.async_wait([this](boost::system::error_code error) {
     if (!error) send_poll();
   });

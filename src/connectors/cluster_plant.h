@@ -33,6 +33,9 @@ class RevisionWatcher {
     // If set, gets the first document after a restore, which reuses revision
     // numbers.
     std::function<absl::Status(const std::string& body)> reset_revisions;
+    // Less than the lead of a switch, so that a new sensor is known before its
+    // first reading.
+    Duration poll_interval = 250 * kMillisecond;
   };
 
   RevisionWatcher(boost::asio::io_context& io_context, ClusterClient& client,

@@ -138,7 +138,9 @@ void FeedGateways::advance_stream(Time now) {
   while (stream_time_ < now &&
          generated_count < kMaxPendingCount / gateways_.size() / 4) {
     readings.clear();
-    stream_time_ = stream_->generate_readings(now, readings);
+    const Time previous_time =
+        std::exchange(stream_time_, stream_->generate_readings(now, readings));
+    if (stream_time_ == previous_time && readings.empty()) return;
     generated_count += readings.size();
     // In a loop of their own, the cache misses overlap.
     queues.clear();

@@ -27,6 +27,8 @@ using Definition = std::shared_ptr<const plant::PlantDefinition>;
 
 constexpr const char* kRevisionsTarget = "/v1/plant/revisions";
 constexpr Duration kProgressInterval = 5 * kSecond;
+// The plant's loading needs most of the lead of a switch.
+constexpr Duration kRevisionPollInterval = 50 * kMillisecond;
 // A poll for revisions that is less overdue does not delay the readings.
 constexpr Duration kMaxRevisionPollDelay = kSecond;
 // The lead of a revision over the next poll covers a shorter suspension.
@@ -130,9 +132,14 @@ class SyntheticPlant {
                            .value();
                      })
               .share();
-      sensors.add_switch(entry.time(), [this, definition, time = entry.time()] {
-        return begin_revision(definition.get(), time);
-      });
+      const auto is_loading = [definition] {
+        return definition.wait_for(nanoseconds(0)) ==
+               std::future_status::timeout;
+      };
+      sensors.add_switch(
+          {entry.time(), is_loading, [this, definition, time = entry.time()] {
+             return begin_revision(definition.get(), time);
+           }});
     }
     return absl::OkStatus();
   }
@@ -269,7 +276,8 @@ class Feed {
             .target = kRevisionsTarget,
             .add_revision = std::bind_front(&SyntheticPlant::add_switches,
                                             &plant_, std::ref(*sensors_)),
-            .reset_revisions = std::bind_front(&Feed::handle_restore, this)});
+            .reset_revisions = std::bind_front(&Feed::handle_restore, this),
+            .poll_interval = kRevisionPollInterval});
     gateways_.set_pause_condition([this] { return check_poll_overdue(); });
   }
 

@@ -14,6 +14,7 @@ namespace twinwarp {
 namespace {
 
 constexpr Duration kMaxStep = 100 * kMillisecond;
+constexpr Duration kMaxSwitchLead = 500 * kMillisecond;
 constexpr double kMaxJitter = 20 * kMillisecond;
 constexpr std::size_t kScanPrefetchDistance = 16;
 
@@ -31,25 +32,39 @@ SyntheticSensors::SyntheticSensors(Revision revision,
   start_revision(std::move(revision));
 }
 
-Time SyntheticSensors::apply_switches() {
-  for (; !switches_.empty(); switches_.pop_front()) {
-    if (switches_.front().first > time_) return switches_.front().first;
-    Revision next = switches_.front().second();
-    Snapshot snapshot = take_snapshot();
-    plant::migrate_to_revision(
-        plant::PlantModel(definition_, options_.seed, plant::Mode::kForecast),
-        plant::PlantModel(next.definition, options_.seed,
-                          plant::Mode::kForecast),
-        snapshot);
-    ground_truth_ = std::make_unique<plant::GroundTruth>(
-        next.definition, options_.seed, std::move(snapshot));
-    for (const Reading& reading : excursions_->get_pending_transitions()) {
-      if (!next.definition->sensors[reading.sensor].is_removed)
-        inherited_transitions_.push_back(reading);
+Time SyntheticSensors::advance_switches(bool may_wait) {
+  while (true) {
+    if (migration_.valid()) {
+      if (!may_wait && migration_.wait_for(std::chrono::seconds(0)) !=
+                           std::future_status::ready) {
+        return time_;
+      }
+      migration_.get();
     }
-    start_revision(std::move(next));
+    if (switches_.empty()) return kMaxTime;
+    const Switch& next = switches_.front();
+    if (next.time > time_) return next.time;
+    if (!may_wait && next.is_loading()) return time_;
+    migration_ =
+        std::async(std::launch::async, &SyntheticSensors::migrate_plant, this,
+                   next.load_revision());
+    switches_.pop_front();
   }
-  return kMaxTime;
+}
+
+void SyntheticSensors::migrate_plant(Revision next) {
+  Snapshot snapshot = take_snapshot();
+  plant::migrate_to_revision(
+      plant::PlantModel(definition_, options_.seed, plant::Mode::kForecast),
+      plant::PlantModel(next.definition, options_.seed, plant::Mode::kForecast),
+      snapshot);
+  ground_truth_ = std::make_unique<plant::GroundTruth>(
+      next.definition, options_.seed, std::move(snapshot));
+  for (const Reading& reading : excursions_->get_pending_transitions()) {
+    if (!next.definition->sensors[reading.sensor].is_removed)
+      inherited_transitions_.push_back(reading);
+  }
+  start_revision(std::move(next));
 }
 
 void SyntheticSensors::start_revision(Revision revision) {
@@ -103,7 +118,8 @@ absl::Status SyntheticSensors::slow_down_stations(double share) {
 
 void SyntheticSensors::skip_until(Time time) {
   while (time_ < time) {
-    time_ = std::min({time, time_ + 10 * kSecond, apply_switches()});
+    time_ = std::min(
+        {time, time_ + 10 * kSecond, advance_switches(/*may_wait=*/true)});
     run_plant(time_);
   }
 }
@@ -127,9 +143,19 @@ std::vector<Reading> SyntheticSensors::run_plant(Time end_time) {
 
 Time SyntheticSensors::generate_readings(Time end_time,
                                          std::vector<Reading>& readings) {
-  if (is_exhausted() || end_time <= time_) return end_time;
-  end_time =
-      std::min({end_time, time_ + kMaxStep, stop_time_, apply_switches()});
+  if (is_exhausted()) return end_time;
+  const Time switch_time = advance_switches(/*may_wait=*/false);
+  // The gateways would hold the commit point during the migration, so the plant
+  // runs ahead to the switch.
+  const bool is_switch_near = switch_time - kMaxSwitchLead <= end_time;
+  const Time step_end_time = std::min(
+      {is_switch_near ? switch_time : end_time, time_ + kMaxStep, stop_time_});
+  if (step_end_time > time_) generate_step(step_end_time, readings);
+  return std::min(end_time, time_);
+}
+
+void SyntheticSensors::generate_step(Time end_time,
+                                     std::vector<Reading>& readings) {
   std::vector<Reading> changes = run_plant(end_time);
   if (end_time == stop_time_) {
     const std::vector<Reading>& pending =
@@ -144,7 +170,6 @@ Time SyntheticSensors::generate_readings(Time end_time,
   run_scan(hot_scan_, end_time, readings);
   run_scan(cold_scan_, end_time, readings);
   time_ = end_time;
-  return time_;
 }
 
 void SyntheticSensors::run_scan(Scan& scan, Time end_time,
@@ -178,7 +203,7 @@ void SyntheticSensors::run_scan(Scan& scan, Time end_time,
         time_ + 1 + static_cast<Duration>(scan.next_slot_offset + jitter);
     if (options_.has_plc_values) time += scan_cycle - time % scan_cycle;
     // The jitter may cross a switch, after which the sensor may not exist.
-    if (!switches_.empty() && time > switches_.front().first) continue;
+    if (!switches_.empty() && time > switches_.front().time) continue;
     const bool is_out_of_range = excursions_->is_out_of_range(index, time);
     // An excursion that begins after the stop would never end.
     if (is_out_of_range && time > stop_time_) continue;

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <deque>
 #include <functional>
+#include <future>
 #include <memory>
 #include <random>
 #include <span>
@@ -49,9 +50,13 @@ class SyntheticSensors final : public ReadingStream {
                    Time start_time);
 
   // The plant is rebuilt as load_revision() after `time`.
-  void add_switch(Time time, std::function<Revision()> load_revision) {
-    switches_.emplace_back(time, std::move(load_revision));
-  }
+  struct Switch {
+    Time time = 0;
+    // Whether load_revision would have to wait for another thread.
+    std::function<bool()> is_loading;
+    std::function<Revision()> load_revision;
+  };
+  void add_switch(Switch next) { switches_.push_back(std::move(next)); }
 
   // Lengthens the cycle time of each object of type "station" by `share`. No
   // reading reports this change.
@@ -88,8 +93,11 @@ class SyntheticSensors final : public ReadingStream {
   };
 
   void start_revision(Revision revision);
-  // Applies those that are due, and returns the time of the next.
-  Time apply_switches();
+  void migrate_plant(Revision next);
+  // Starts the switches that are due, and returns the time through which the
+  // plant can run. Unless `may_wait`, that is time_ during a switch.
+  Time advance_switches(bool may_wait);
+  void generate_step(Time end_time, std::vector<Reading>& readings);
   Scan create_scan(std::span<const SensorIndex> sensors, double rate) const;
   std::vector<Reading> run_plant(Time end_time);
   void run_scan(Scan& scan, Time end_time, std::vector<Reading>& readings);
@@ -100,13 +108,15 @@ class SyntheticSensors final : public ReadingStream {
   std::unique_ptr<ExcursionSchedule> excursions_;
   // They end the excursions of the previous revision.
   std::vector<Reading> inherited_transitions_;
-  std::deque<std::pair<Time, std::function<Revision()>>> switches_;
+  std::deque<Switch> switches_;
   const SyntheticOptions options_;
   std::mt19937_64 random_;
   Scan hot_scan_;
   Scan cold_scan_;
   Time time_;
   Time stop_time_ = kMaxTime;
+  // Runs migrate_plant, which owns all members but switches_ and the two times.
+  std::future<void> migration_;
 };
 
 }  // namespace twinwarp

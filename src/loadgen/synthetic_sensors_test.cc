@@ -6,6 +6,7 @@
 #include <set>
 
 #include "loadgen/gateway_queue.h"
+#include "model/revision/edited_plant.h"
 #include "plant/file/plant_file.h"
 #include "plant/generator/generator.h"
 
@@ -75,6 +76,40 @@ TEST(SyntheticSensorsTest, PlcValuesRepeatAndHaveDistinctScanTimes) {
   EXPECT_EQ((std::set<Reading, ReadingOrder>(readings.begin(), readings.end())
                  .size()),
             readings.size());
+}
+
+TEST(SyntheticSensorsTest, ASwitchDelaysNoEarlierWatermark) {
+  constexpr Time kSwitchTime = 2 * kSecond;
+  plant::EditedPlant edited(
+      plant::generate_plant({.object_count = 300, .lp_count = 2}).value());
+  const auto describe_revision = [&] {
+    return SyntheticSensors::Revision{
+        edited.plant, std::vector(edited.plant->sensors.size(), true)};
+  };
+  SyntheticSensors sensors(describe_revision(), {}, 0);
+  edited.file["sensors"].erase(edited.file["sensors"].size() - 1);
+  edited.apply_file();
+  bool is_loading = true;
+  sensors.add_switch(
+      {kSwitchTime, [&] { return is_loading; }, describe_revision});
+
+  std::vector<Reading> readings;
+  Time time = 0;
+  for (Time now = 0; now < kSwitchTime + kSecond; now += 10 * kMillisecond) {
+    const Time previous_time = time;
+    readings.clear();
+    time = sensors.generate_readings(now, readings);
+    ASSERT_EQ(time, std::min(now, kSwitchTime));
+    for (const Reading& reading : readings) {
+      ASSERT_GT(reading.time, previous_time);
+      ASSERT_LE(reading.time, kSwitchTime);
+    }
+  }
+  is_loading = false;
+  while (sensors.generate_readings(2 * kSwitchTime, readings) <= kSwitchTime) {
+  }
+  EXPECT_EQ(sensors.get_definition().revision, 1);
+  EXPECT_FALSE(readings.empty());
 }
 
 TEST(DelayDistributionTest, HasTheQuantilesOfTheReferenceLoad) {
