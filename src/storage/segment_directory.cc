@@ -5,7 +5,10 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <algorithm>
+#include <atomic>
 #include <cerrno>
+#include <future>
 #include <limits>
 #include <utility>
 
@@ -24,6 +27,26 @@ absl::Status create_directory_unsynced(const fs::path& directory) {
     return absl::OkStatus();
   }
   return get_file_error("create directory", directory);
+}
+
+// Each sync flushes the device's cache, and concurrent ones share a flush. At a
+// version switch, commit waits for a file of every LP.
+absl::Status sync_concurrently(const std::set<fs::path>& path_set) {
+  constexpr std::size_t kMaxThreadCount = 16;
+  const std::vector<fs::path> paths(path_set.begin(), path_set.end());
+  std::atomic<std::size_t> next_index = 0;
+  const auto sync_remaining = [&]() -> absl::Status {
+    for (std::size_t index = 0; (index = next_index++) < paths.size();)
+      TWINWARP_RETURN_IF_ERROR(sync_path(paths[index]));
+    return absl::OkStatus();
+  };
+  std::vector<std::future<absl::Status>> results;
+  // The default policy defers the call if no thread can be created.
+  while (results.size() + 1 < std::min(paths.size(), kMaxThreadCount))
+    results.push_back(std::async(sync_remaining));
+  absl::Status status = sync_remaining();
+  for (auto& result : results) status.Update(result.get());
+  return status;
 }
 
 }  // namespace
@@ -91,9 +114,7 @@ absl::Status SegmentDirectory::sync_segments() {
     }
   }
   for (auto* paths : {&unsynced_files_, &unsynced_directories_}) {
-    for (const fs::path& path : std::exchange(*paths, {})) {
-      TWINWARP_RETURN_IF_ERROR(sync_path(path));
-    }
+    TWINWARP_RETURN_IF_ERROR(sync_concurrently(std::exchange(*paths, {})));
   }
   return absl::OkStatus();
 }
