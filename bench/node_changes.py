@@ -1,4 +1,4 @@
-"""Measures the commit lag through drains, a repair, edits or changes of the settings.
+"""Measures the commit lag through drains, a repair, edits, settings or restarts.
 
 Prints one JSON line for each phase. For `repair`, erase the data directory of a
 node and restart it while this runs. Each needs a feed; see --rate.
@@ -7,13 +7,16 @@ node and restart it while this runs. Each needs a feed; see --rate.
 import argparse
 import contextlib
 import json
+import signal
 import time
 from typing import Any, Callable
 
 from commit_sampler import CommitSampler
 from harness.client import MILLISECOND, SECOND, Client, get_time
 from harness.deployment import add_deployment_options, open_deployment
+from harness.faulty_cluster import FaultyCluster
 from harness.feed import run_feed
+from local_cluster import is_process_running, parse_time, run_twinwarp, wait_until
 from percentiles import compute_percentiles
 
 Status = dict[str, Any]
@@ -91,6 +94,7 @@ def measure_repair(client: Client, sampler: CommitSampler) -> None:
 def measure_edits(client: Client, sampler: CommitSampler) -> None:
     """Each edit adds a buffer after one station, and removes a sensor."""
     plant = client.send_request("GET", "/v1/plant").json
+    headers = {"Content-Type": "application/json"}
     stations = [entry for entry in plant["objects"] if entry["type"] == "station"]
     for station in stations[:: len(stations) // 5][:5]:
         name = f"buffer-{get_time()}"
@@ -98,13 +102,17 @@ def measure_edits(client: Client, sampler: CommitSampler) -> None:
         plant["objects"].append(buffer | {"capacity": 2, "area": station["area"]})
         station["next"] = [name]
         plant["sensors"].pop()
+        body = json.dumps(plant).encode()
         start = get_time()
-        reply = client.send_request("POST", "/v1/plant", plant, timeout=300)
+        reply = client.send_bytes("POST", "/v1/plant", body, headers, timeout=300)
         assert reply.status == 200, reply
-        revision = reply.json["revision"]
-        wait_for_status(client, lambda status: status["revision"] == revision)
+        client.wait_for_commit(parse_time(reply.json["after"]) + 1)
+        commit_ms = (get_time() - start) // MILLISECOND
         time.sleep(2)
-        report_phase(sampler, f"revision {revision}", start)
+        phase = f"revision {reply.json['revision']}"
+        report_phase(sampler, phase, start, commit_ms=commit_ms)
+        # A switch empties the tails, which the next one would find too short.
+        time.sleep(8)
 
 
 def measure_settings(client: Client, sampler: CommitSampler) -> None:
@@ -128,9 +136,22 @@ def measure_settings(client: Client, sampler: CommitSampler) -> None:
     print(json.dumps(report), flush=True)
 
 
+def measure_restarts(cluster: FaultyCluster, sampler: CommitSampler) -> None:
+    """Restarts all nodes in turn, as docs/operations.md describes."""
+    start = get_time()
+    for node in cluster.indices:
+        process_id = cluster.nodes[node]["process_group"]
+        cluster.signal_node(node, signal.SIGTERM)
+        wait_until(lambda: not is_process_running(process_id))
+        cluster.start_node(node)
+        run_twinwarp("cluster", "wait", *cluster.list_url_options(node))
+    report_phase(sampler, "restarts", start)
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("change", choices=["drain", "repair", "edit", "settings"])
+    changes = ["drain", "repair", "edit", "settings", "restart"]
+    parser.add_argument("change", choices=changes)
     parser.add_argument("--rate", type=int, help="starts a feed with these readings/s")
     parser.add_argument("--drained-nodes", type=int, nargs="+", default=[1, 2, 3])
     add_deployment_options(parser, remote=True)
@@ -149,6 +170,9 @@ def main() -> None:
                 return measure_edits(client, sampler)
             if options.change == "settings":
                 return measure_settings(client, sampler)
+            if options.change == "restart":
+                assert deployment.cluster, "restart needs a local cluster"
+                return measure_restarts(deployment.cluster, sampler)
             for node in options.drained_nodes:
                 measure_drain(client, sampler, node)
 

@@ -42,9 +42,20 @@ SharedModel ModelStore::get_model(RevisionId id) {
 
 void ModelStore::load_model(RevisionId id, Callback<SharedModel> done,
                             const std::string& delta) {
-  const RevisionId stored_id = id;
   // A switch to the same edit needs its own model, which it modifies.
-  if (!delta.empty()) id = ~create_revision(id, delta).id();
+  start_load(delta.empty() ? id : ~create_revision(id, delta).id(), id, delta,
+             std::move(done));
+}
+
+void ModelStore::load_revision(const pb::Revision& revision,
+                               Callback<SharedModel> done) {
+  start_load(revision.id(), revision.parent_id(), revision.delta(),
+             std::move(done));
+}
+
+void ModelStore::start_load(RevisionId id, RevisionId stored_id,
+                            const std::string& delta,
+                            Callback<SharedModel> done) {
   if (SharedModel model = find_model(id)) return done(std::move(model));
   waiters_[id].push_back(std::move(done));
   if (waiters_[id].size() > 1) return;

@@ -48,6 +48,9 @@ class ModelStore {
   // selects an edit of the revision, which the genesis need not have.
   void load_model(RevisionId id, Callback<SharedModel> done,
                   const std::string& delta = "");
+  // The same for a revision that the genesis need not have yet, and that a
+  // switch may choose.
+  void load_revision(const pb::Revision& revision, Callback<SharedModel> done);
   // Keeps a loaded model beyond the idle limit until the result is destroyed.
   using Lease = std::shared_ptr<const void>;
   Lease retain_queried_model(RevisionId id);
@@ -68,6 +71,9 @@ class ModelStore {
     Lease lease = std::make_shared<char>();
   };
 
+  // Loads the revision `stored_id`, edited by `delta`, as `id`.
+  void start_load(RevisionId id, RevisionId stored_id, const std::string& delta,
+                  Callback<SharedModel> done);
   absl::StatusOr<SharedModel> find_or_load_model(RevisionId id);
   absl::StatusOr<SharedModel> add_model(RevisionId id,
                                         absl::StatusOr<PartitionedModel> model);

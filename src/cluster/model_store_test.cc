@@ -71,5 +71,14 @@ TEST_F(ModelStoreTest, AQueryAcrossRevisionsLoadsEachOnce) {
   EXPECT_EQ(store.find_model(1), nullptr);
 }
 
+TEST_F(ModelStoreTest, ASwitchFindsTheModelOfAnAnnouncedRevision) {
+  const pb::Revision revision = create_revision(0, "edit");
+  SharedModel loaded;
+  store.load_revision(revision, [&](const auto& model) { loaded = *model; });
+  run_for(10 * kMillisecond);
+  ASSERT_NE(loaded, nullptr);
+  EXPECT_EQ(store.find_model(revision.id()), loaded);
+}
+
 }  // namespace
 }  // namespace twinwarp

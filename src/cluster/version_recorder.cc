@@ -52,6 +52,15 @@ VersionRecorder::VersionRecorder(pb::Genesis& genesis, NodeIndex node,
         if (revision != nullptr) return reply(*revision);
         reply(absl::NotFoundError("this node lacks the revision"));
       });
+  messenger.register_service<pb::RevisionAnnouncement, pb::Empty>(
+      [this](Peer, pb::RevisionAnnouncement& announcement,
+             const Callback<pb::Empty>& reply) {
+        const pb::Revision& revision = announcement.revision();
+        // The sender reports an invalid revision.
+        if (revision.parent_id() == get_newest_revision_id(genesis_))
+          models_.load_revision(revision, [](const auto&) {});
+        reply(pb::Empty());
+      });
 }
 
 void VersionRecorder::upgrade_format() {

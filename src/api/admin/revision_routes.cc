@@ -5,8 +5,11 @@
 #include "api/admin/sustainability.h"
 #include "api/routes.h"
 #include "base/record_codec.h"
+#include "cluster/revision.pb.h"
+#include "cluster/timeouts.h"
 #include "flow/overload_error.h"
 #include "http/request_parsing.h"
+#include "model/plant_version.h"
 #include "model/revision/plant_edit.h"
 #include "model/version2/spares.h"
 
@@ -14,6 +17,21 @@ namespace twinwarp {
 namespace {
 
 constexpr const char* kSparesFunction = "used_spares";
+
+// A node that misses the announcement loads the revision in the switch's first
+// step. So do all for a large one, which would fill the send queues.
+void announce_revision(TwinService& service, const pb::Revision& revision) {
+  constexpr std::size_t kMaxAnnouncedBytes = 64 << 10;
+  if (revision.delta().size() > kMaxAnnouncedBytes) return;
+  pb::RevisionAnnouncement announcement;
+  *announcement.mutable_revision() = revision;
+  for (const pb::Member& member : service.get_configuration().members()) {
+    if (member.state() == pb::Member::EVICTED) continue;
+    service.get_messenger().call_peer<pb::Empty>(
+        member.index(), Lane::kBulk, announcement, kRequestTimeout,
+        [](const absl::StatusOr<pb::Empty>&) {});
+  }
+}
 
 // One POST /v1/plant.
 class PlantApplication : public std::enable_shared_from_this<PlantApplication> {
@@ -56,40 +74,62 @@ class PlantApplication : public std::enable_shared_from_this<PlantApplication> {
   void start_comparison(LiveParameters live) {
     const pb::Genesis& genesis = context_.service.get_genesis();
     parent_id_ = get_newest_revision_id(genesis);
+    current_ = context_.get_plant();
+    live_ = std::move(live);
     context_.service.get_models().run_in_background(
         [self = shared_from_this(),
-         source = create_model_source(genesis, parent_id_),
-         current = context_.get_plant(), live = std::move(live)] {
-          self->status_ = self->create_edit(source, *current, live);
+         source = create_model_source(genesis, parent_id_)] {
+          self->status_ = self->create_delta(source);
         },
-        std::bind_front(&PlantApplication::apply_edit, shared_from_this()));
+        std::bind_front(&PlantApplication::load_edit, shared_from_this()));
   }
 
-  absl::Status create_edit(const ModelSource& source,
-                           const plant::PlantDefinition& current,
-                           const LiveParameters& live) {
-    auto edit = create_plant_edit(source, current, std::exchange(text_, {}));
+  absl::Status create_delta(const ModelSource& source) {
+    auto edit = create_plant_delta(source, *current_, std::exchange(text_, {}));
     // A repeated request finds its own result. A file may be invalid only
     // because it is stale.
     const bool is_unchanged = edit.ok() && edit->delta.empty();
     if (const auto base = options_.base_revision;
-        base && *base != current.revision && !is_unchanged) {
+        base && *base != current_->revision && !is_unchanged) {
       return absl::AlreadyExistsError(
           fmt::format("base_revision={} is not the newest revision, {}", *base,
-                      current.revision));
+                      current_->revision));
     }
     TWINWARP_ASSIGN_OR_RETURN(edit_, std::move(edit));
-    if (is_unchanged) return absl::OkStatus();
-    if (current.revision > 0) used_spares_.clear();
+    return absl::OkStatus();
+  }
+
+  void load_edit() {
+    if (!status_.ok() || edit_.delta.empty()) return apply_edit();
+    const pb::Revision revision = create_revision(parent_id_, edit_.delta);
+    if (!options_.is_dry_run) announce_revision(context_.service, revision);
+    context_.service.get_models().load_revision(
+        revision,
+        std::bind_front(&PlantApplication::start_check, shared_from_this()));
+  }
+
+  void start_check(const absl::StatusOr<SharedModel>& model) {
+    status_ = model.status();
+    if (!model.ok()) return apply_edit();
+    context_.service.get_models().run_in_background(
+        [self = shared_from_this(), model = *model] {
+          self->status_ = self->check_edit(model->get_plant().get_definition());
+        },
+        std::bind_front(&PlantApplication::apply_edit, shared_from_this()));
+  }
+
+  absl::Status check_edit(const plant::PlantDefinition& edited) {
+    if (current_->revision > 0) used_spares_.clear();
     for (const std::uint32_t index : used_spares_)
-      version2::add_spare_difference(current, *edit_.definition, index,
+      version2::add_spare_difference(*current_, edited, index,
                                      edit_.difference);
-    return check_sustainability(live, *std::exchange(edit_.definition, nullptr),
-                                {});
+    return check_sustainability(live_, edited, {});
   }
 
   void apply_edit() {
     reservation_.reset();
+    current_.reset();
+    live_ = {};
     if (!status_.ok()) return responder_.send_error(status_);
     if (options_.is_dry_run || edit_.delta.empty()) {
       return send_outcome(
@@ -129,6 +169,8 @@ class PlantApplication : public std::enable_shared_from_this<PlantApplication> {
   Quota::Reservation reservation_;
   Quota::Reservation announcement_;
   RevisionId parent_id_ = 0;
+  std::shared_ptr<const plant::PlantDefinition> current_;
+  LiveParameters live_;
   std::vector<std::uint32_t> used_spares_;
   absl::Status status_;
   PlantEdit edit_;

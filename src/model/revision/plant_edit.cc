@@ -59,11 +59,10 @@ void pin_edited_calendars(const plant::PlantDefinition& definition,
   }
 }
 
-}  // namespace
-
-absl::StatusOr<PlantEdit> create_plant_edit(
-    const ModelSource& source, const plant::PlantDefinition& current,
-    std::string_view text) try {
+absl::StatusOr<PlantEdit> compute_edit(const ModelSource& source,
+                                       const plant::PlantDefinition& current,
+                                       std::string_view text,
+                                       bool needs_definition) try {
   TWINWARP_ASSIGN_OR_RETURN(auto edited, plant::parse_plant_outline(text));
   const std::string edited_text = minify_json(text);
   PlantFileParts edited_parts = split_plant_file(edited_text);
@@ -91,14 +90,30 @@ absl::StatusOr<PlantEdit> create_plant_edit(
                                         edited_parts, revised.numbering())};
   if (edit.difference.count == 0) return edit;
   revised.set_file(join_plant_file(edited_parts));
-  TWINWARP_ASSIGN_OR_RETURN(
-      edit.definition,
-      plant::parse_revision(revised.file(), &revised.numbering()));
+  if (needs_definition) {
+    TWINWARP_ASSIGN_OR_RETURN(
+        edit.definition,
+        plant::parse_revision(revised.file(), &revised.numbering()));
+  }
   edit.delta = compress_delta(base, revised.SerializeAsString());
   return edit;
 } catch (const std::exception& error) {
   return absl::InternalError(
       fmt::format("cannot compare the plant files: {}", error.what()));
+}
+
+}  // namespace
+
+absl::StatusOr<PlantEdit> create_plant_edit(
+    const ModelSource& source, const plant::PlantDefinition& current,
+    std::string_view text) {
+  return compute_edit(source, current, text, /*needs_definition=*/true);
+}
+
+absl::StatusOr<PlantEdit> create_plant_delta(
+    const ModelSource& source, const plant::PlantDefinition& current,
+    std::string_view text) {
+  return compute_edit(source, current, text, /*needs_definition=*/false);
 }
 
 }  // namespace twinwarp

@@ -23,4 +23,10 @@ absl::StatusOr<PlantEdit> create_plant_edit(
     const ModelSource& source, const plant::PlantDefinition& current,
     std::string_view text);
 
+// The same without `definition`. Only the loading of the delta finds the
+// mistakes in the flow.
+absl::StatusOr<PlantEdit> create_plant_delta(
+    const ModelSource& source, const plant::PlantDefinition& current,
+    std::string_view text);
+
 }  // namespace twinwarp

@@ -28,6 +28,9 @@ void arrange_entries(PlantDraft& draft) {
                   plant.object_history);
   arrange_section(numbering.sensors(), draft.sensor_section,
                   plant.sensor_history);
+  // read_objects would otherwise move all objects.
+  plant.objects.reserve(draft.object_section.entries.size() +
+                        plant.spare_count);
   plant.objects.resize(draft.object_section.entries.size());
   for (const auto& removed : numbering.objects().removed()) {
     ObjectDefinition& object = plant.objects[removed.index()];
