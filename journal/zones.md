@@ -68,6 +68,14 @@ The first run's logs were not kept, so its 24 s are not explained.
 | The same seed again | 1.12 | 0.81 | 0.81 | 1.33 |
 | Two zones and a tiebreaker | 0.95 | 1.67 | 1.44 | 1.81 |
 
+## The simulator's bound on the lag
+
+The simulator requires a lag under 2 s after the first loss of a zone. After a seed had failed, it waited for such a lag before the loss, on the guess
+that a catch-up was in progress. That wait could hide up to 60 s of lag in a cluster without faults, and seed 267 failed with it. There a new epoch was active after 0.35 s,
+but a holding gateway drew paused nodes, five of nine, until it lost its hold. A gateway may also pause by itself for 1 s.
+
+So the test was wrong, but not in that way. The wait is removed, and during the check a gateway has no pause and fails over to a surviving node after one timeout.
+
 ## A wrong answer that needed no zones
 
 A seed that cut off two nodes during three plant edits returned 116 of 118 readings. A node that had missed the switches
