@@ -105,6 +105,7 @@ describes the code of its time. The [docs](../docs) describe the present.
 - [Running a what-if until its effect has settled](settling.md)
 - [Rules for the scheduler's rare faults](what-if-scheduler-faults.md)
 - [What-ifs on nodes that stall](what-if-stalls.md)
+- [Where a shift change lost its time](shift-change.md)
 - [Telling a repeated order from a new one](order-sequences.md)
 
 ## Kernel

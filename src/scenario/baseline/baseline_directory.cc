@@ -355,30 +355,6 @@ Duration BaselineDirectory::estimate_excess_wait(
          total_demand_ / std::max<Duration>(thread_count, 1);
 }
 
-std::vector<NodeIndex> BaselineDirectory::exclude_awaited_nodes(
-    std::vector<NodeIndex> nodes) const {
-  for (const auto& [key, entry] : entries_) {
-    if (entry->short_demand == 0) continue;
-    for (const auto& [node, copy] : entry->copies) std::erase(nodes, node);
-  }
-  return nodes;
-}
-
-std::vector<NodeIndex> BaselineDirectory::prefer_unused_nodes(
-    std::vector<NodeIndex> nodes) const {
-  std::map<NodeIndex, CacheLoad> loads = measure_cache_loads();
-  const auto has_first_baseline = [&](NodeIndex node) {
-    return loads[node].has_first_baseline;
-  };
-  if (4 * std::ranges::count_if(eligible_nodes_, has_first_baseline) <=
-      3 * std::ssize(eligible_nodes_)) {
-    std::erase_if(nodes, has_first_baseline);
-  }
-  std::ranges::stable_sort(
-      nodes, {}, [&](NodeIndex node) { return loads[node].awaited_bytes > 0; });
-  return nodes;
-}
-
 std::unique_ptr<RunMonitor> BaselineDirectory::start_run(
     pb::RunSpecification specification, NodeIndex node) {
   context_.run_costs.assign_workers({node}, context_.get_monotonic_time(),
@@ -417,9 +393,6 @@ BaselineDirectory::measure_cache_loads() const {
     for (const NodeIndex node : nodes) {
       CacheLoad& load = loads[node];
       load.penalty += kUsedBaselinePenalty / static_cast<double>(nodes.size());
-      load.has_first_baseline |=
-          entry->id.seed() - context_.twin.get_genesis().seed() <
-          kInitialReplicationCount;
       if (entry->demand > 0) load.awaited_bytes += size_bytes;
       if (entry->demand > 0 || node == *nodes.begin())
         load.current_bytes += size_bytes;

@@ -118,15 +118,6 @@ class BaselineDirectory : public RunProducer {
   // Returns how much longer the short runs of `entry` will wait than all runs
   // would if any node could take them.
   Duration estimate_excess_wait(const BaselineEntry& entry) const;
-  // Returns `nodes` without those that have a baseline for which short runs
-  // wait.
-  std::vector<NodeIndex> exclude_awaited_nodes(
-      std::vector<NodeIndex> nodes) const;
-  // Returns `nodes` without those that the first replications of other requests
-  // need, unless that is most of the cluster. Those without an awaited baseline
-  // come first.
-  std::vector<NodeIndex> prefer_unused_nodes(
-      std::vector<NodeIndex> nodes) const;
 
   // Records or extends `entry` on a node of `idle_nodes`, which it returns.
   // Starts nothing if that would evict a baseline for which a run waits.
@@ -155,8 +146,6 @@ class BaselineDirectory : public RunProducer {
   // The baselines that one node has, records or receives.
   struct CacheLoad {
     double penalty = 1;
-    // One of those with which every request of the default seed starts.
-    bool has_first_baseline = false;
     // Of those for which runs wait, and with one copy of each current one.
     std::size_t awaited_bytes = 0;
     std::size_t current_bytes = 0;

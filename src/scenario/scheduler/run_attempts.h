@@ -1,8 +1,6 @@
 #pragma once
 
-#include <algorithm>
 #include <memory>
-#include <optional>
 #include <utility>
 #include <vector>
 
@@ -10,26 +8,16 @@
 
 namespace twinwarp {
 
-// An attempt at a run, and one backup of it at a time. The first result counts.
+// An attempt at a run, and at most one backup of it. The first result counts.
 class RunAttempts {
  public:
   explicit RunAttempts(std::unique_ptr<RunMonitor> run)
       : run_(std::move(run)) {}
 
-  bool has_had_backup() const { return backup_count_ > 0; }
-  // Returns that of the attempt that ends first. Returns nothing if it is
-  // unknown, or if no further backup may start, as after a failed one.
-  std::optional<Duration> estimate_remaining_duration() const {
-    if (!has_had_backup()) return run_->estimate_remaining_duration();
-    if (backup_ == nullptr || backup_count_ == kMaxBackupCount)
-      return std::nullopt;
-    return std::min(run_->estimate_remaining_duration(),
-                    backup_->estimate_remaining_duration());
-  }
-  // Replaces the backup in progress.
+  bool has_had_backup() const { return has_had_backup_; }
   void add_backup(std::unique_ptr<RunMonitor> backup) {
     backup_ = std::move(backup);
-    ++backup_count_;
+    has_had_backup_ = true;
   }
 
   // Returns whether get_run has an outcome. The backup replaces it if the
@@ -60,11 +48,9 @@ class RunAttempts {
   }
 
  private:
-  static constexpr int kMaxBackupCount = 3;
-
   std::unique_ptr<RunMonitor> run_;
   std::unique_ptr<RunMonitor> backup_;
-  int backup_count_ = 0;
+  bool has_had_backup_ = false;
 };
 
 }  // namespace twinwarp

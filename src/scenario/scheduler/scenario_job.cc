@@ -215,23 +215,10 @@ bool ScenarioJob::can_start_run() const {
          is_in_window(*pending_runs_.begin());
 }
 
-// Any node can take a long run, so it leaves those with baselines to short
-// runs. A scenario keeps one thread regardless.
-std::vector<NodeIndex> ScenarioJob::list_usable_nodes(
-    const NodePool& pool) const {
-  std::vector<NodeIndex> nodes = pool.list_idle_nodes();
-  if (baseline_plan_.has_short_runs()) return nodes;
-  // A later short run could not suspend an early one.
-  if (lacks_first_replications())
-    return baselines_.prefer_unused_nodes(std::move(nodes));
-  return runs_.empty() ? nodes
-                       : baselines_.exclude_awaited_nodes(std::move(nodes));
-}
-
 ScenarioJob::StartOutcome ScenarioJob::start_planned_run(NodePool& pool,
                                                          bool has_spare_nodes) {
   using Kind = BaselinePlan::Step::Kind;
-  const std::vector<NodeIndex> idle_nodes = list_usable_nodes(pool);
+  const std::vector<NodeIndex> idle_nodes = pool.list_idle_nodes();
   const Time now = context_.get_monotonic_time();
   for (const std::uint32_t index : pending_runs_) {
     if (!is_in_window(index)) break;
@@ -278,7 +265,7 @@ ScenarioJob::StartOutcome ScenarioJob::start_early_run(
                              StartOutcome::kStarted) {
     return StartOutcome::kStarted;
   }
-  const std::vector<NodeIndex> nodes = list_usable_nodes(early_pool);
+  const std::vector<NodeIndex> nodes = early_pool.list_idle_nodes();
   const std::uint32_t end =
       get_request().has_precision() || !has_short_runs
           ? kFirstReplicationCount * count_runs_per_replication(get_request())
@@ -372,8 +359,10 @@ void ScenarioJob::launch_run(std::uint32_t run_index,
 void ScenarioJob::start_backup_runs(NodePool& pool) {
   std::multimap<Duration, std::uint32_t, std::greater<>> slow_runs;
   for (const auto& [index, attempts] : runs_) {
-    const auto remaining = attempts.estimate_remaining_duration();
-    if (!remaining || raised_worker_counts_.contains(index)) continue;
+    const auto remaining = attempts.get_run().estimate_remaining_duration();
+    if (!remaining || attempts.has_had_backup() ||
+        raised_worker_counts_.contains(index))
+      continue;
     const auto step = baseline_plan_.is_straggler(*remaining)
                           ? baseline_plan_.find_differential_step(
                                 index, pool.list_idle_nodes())

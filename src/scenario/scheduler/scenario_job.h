@@ -120,7 +120,6 @@ class ScenarioJob {
   // With a precision, only those before the first missing one.
   std::size_t count_aggregated_replications() const;
   bool is_in_window(std::uint32_t run_index) const;
-  std::vector<NodeIndex> list_usable_nodes(const NodePool& pool) const;
   // Starts a backup if the run is in progress.
   void launch_run(std::uint32_t run_index, const std::vector<NodeIndex>& nodes,
                   pb::RunSpecification specification);
