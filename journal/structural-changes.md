@@ -53,11 +53,26 @@ On 24 nodes and the shared disk it reached 6.9 s, against 3.3 s before, so a slo
 
 On five nodes, the syncs of 400 segment files did not dominate: the recovery took as long on tmpfs.
 
+### On an idle machine
+
+A timeline showed three serial waits that the CPU profile had hidden.
+
+| Finding | Change | Own gain |
+|---|---|---|
+| The node with the request parsed the revision, and then all nodes did, that one again. | It announces the delta, and validates the model that it loads with the others. | One parse of 0.5 to 0.8 s. Median time to the commit: 4.1 to 2.9 s on five nodes, and 3.8 to 3.3 s on 24. |
+| The feed blocked at the switch before it had sent the watermarks up to it, so its loading preceded the recovery, by 0.6 s on a busy server. | It runs ahead to the switch, migrates on a thread, and polls every 50 ms. | Measured with the first. Median highest lag: 1,103 to 908 ms on five nodes; none on 24. |
+| The start record waits for each LP's segment file, and the files were synced one after another. | Up to 16 concurrent syncs | 83 files on a busy disk: 167 to 265 ms, against 14 to 65. Median recovery on 24 nodes: 511 to 420 ms; none on five. |
+
+Each figure is one run of five edits of `bench/node_changes.py edit`, and the nodes share one disk with other clusters. Other changes lie between the runs of the last row. A further run of the first two changes on five nodes had 3.7 s and 1,318 ms.
+The stall remains the recovery, in which every LP seals its segment. Of its CPU time, 57% is the sealing, 20% the migration and 23% the new checkpoint.
+A node among 24 has a fifth of those tails and recovers no faster, so we suspect the shared disk there.
+
 | Not done | Why |
 |---|---|
 | A lead of 250 ms | Built and reverted: connectors rely on 400 ms to learn a new sensor before its first reading |
 | Migrating only the LPs that an edit affects | It saves a fifth of the stall, since every LP must still end its segment at the switch |
-| Parsing only the changed entries | The analysis of the flow has no incremental form. It would be the next step: three parses are most of the time to the commit. |
+| Parsing only the changed entries | The analysis of the flow is half of a parse, and has no incremental form. It waits for memory, and has no single hot spot. |
+| Writing the sealed segment into the log, so that the start record waits for no file | It changes the replay of the log and the backup from disks. It would be the next step for the stall. |
 
 ## Limits
 

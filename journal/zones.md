@@ -59,14 +59,29 @@ term. A voter that has resigned before now stays. One pass through the voters to
 On 24 idle local nodes in three zones, with other work on the machine, commit resumed 0.09 to 0.11 s after the kill of a zone,
 and 0.45 to 1.45 s after its pause, in three trials each.
 
-The checker lost one zone of nine local nodes by each fault, with the reference plant and load, at load averages of 150 to 190. No answer was wrong, and no holding source was refused.
-The first run's logs were not kept, so its 24 s are not explained.
+## The lag under load
 
-| Layout | Highest lag in a cut, s | Pause | Power loss | Erased disks |
-|---|---|---|---|---|
-| Three zones | 4.39 | 0.77 | 23.95 | 2.26 |
-| The same seed again | 1.12 | 0.81 | 0.81 | 1.33 |
-| Two zones and a tiebreaker | 0.95 | 1.67 | 1.44 | 1.81 |
+The checker lost one zone of nine local nodes by each fault, with the reference plant and load. No run had a wrong answer, or refused a holding source.
+Cells are the highest lag in seconds, from a loss to its repair.
+
+| Machine | Layout | Losses | Cut | Pause | Power loss | Erased disks |
+|---|---|---|---|---|---|---|
+| Load averages of 150 to 190 | Three zones | 4 | 4.39 | 0.77 | 23.95 | 2.26 |
+| | The same seed again | 4 | 1.12 | 0.81 | 0.81 | 1.33 |
+| | Two zones and a tiebreaker | 4 | 0.95 | 1.67 | 1.44 | 1.81 |
+| Load averages of 50 to 115 | Three zones | 8 | 4.11 | 5.07 | 2.15 | 1.17 |
+| | Two zones and a tiebreaker | 8 | 5.75 | 6.62 | 5.11 | 6.37 |
+| Idle, 12 cores for each layout and one disk | Three zones | 12 | 1.44 | 1.44 | 0.60 | 1.16 |
+| | Two zones and a tiebreaker | 8 | 1.53 | 1.53 | 0.80 | 2.26 |
+| Idle, 16 cores, with concurrent syncs and one epoch for a zone's evictions | Three zones | 16 | 1.35 | 1.35 | 0.59 | 0.72 |
+| | Two zones and a tiebreaker | 16 | 1.72 | 1.74 | 0.78 | 0.81 |
+
+The 24 s did not recur, and that run's logs were not kept. In another run at a load average of 160, starved nodes were relieved in turn for three minutes after a power loss,
+with recoveries of up to 2 s and a lag of up to 6 s. We take that for the cause.
+
+Two zones are slower by design. A log has four members, so a loss leaves it without a quorum: there is no demotion, and a third node must copy each tail before commit resumes.
+A returning zone likewise copies its tails first. Those recoveries took up to 320 ms in the last run. To keep the three survivors as members meanwhile was not built:
+a loss of their zone would then stop commit for the whole repair.
 
 ## The simulator's bound on the lag
 
@@ -74,7 +89,8 @@ The simulator requires a lag under 2 s after the first loss of a zone. After a s
 that a catch-up was in progress. That wait could hide up to 60 s of lag in a cluster without faults, and seed 267 failed with it. There a new epoch was active after 0.35 s,
 but a holding gateway drew paused nodes, five of nine, until it lost its hold. A gateway may also pause by itself for 1 s.
 
-So the test was wrong, but not in that way. The wait is removed, and during the check a gateway has no pause and fails over to a surviving node after one timeout.
+So the test was wrong, but not in that way. The wait is removed. While a zone is lost, a gateway has no pause of its own, and tries no two lost nodes in succession.
+At first that applied only until the lag was checked, and in seed 756 a gateway then drew cut nodes for 4 s and lost its hold.
 
 ## A wrong answer that needed no zones
 

@@ -210,18 +210,15 @@ class Simulation {
     if (!is_survivable) return;
     const Time loss_time = environment_.get_time();
     const ZoneLoss loss = begin_zone_loss(injector_.get_context());
-    // Earlier faults may have lengthened the timeouts.
-    if (!loss.is_partial && injector_.get_fault_count() == 0) {
-      for (const auto& source : sources_) source->set_avoided_nodes(loss.nodes);
-      wait_for_commit(loss_time + 100 * kMillisecond);
-      if (const Duration lag = environment_.get_time() - loss_time;
-          lag > kMaxHealthyLag) {
-        report_stall("a zone loss took the commit lag to " +
-                     format_duration(lag));
-      }
-      for (const auto& source : sources_) source->set_avoided_nodes({});
-    }
+    for (const auto& source : sources_) source->set_lost_nodes(loss.nodes);
     wait_for_commit(loss_time + 100 * kMillisecond);
+    // Earlier faults may have lengthened the timeouts.
+    if (const Duration lag = environment_.get_time() - loss_time;
+        lag > kMaxHealthyLag && !loss.is_partial &&
+        injector_.get_fault_count() == 0) {
+      report_stall("a zone loss took the commit lag to " +
+                   format_duration(lag));
+    }
     environment_.run_for(random_.draw_index(2 * kSecond));
     wait_for_commit(environment_.get_time());
     if (const NodeIndex node =
@@ -232,6 +229,7 @@ class Simulation {
     loss.end();
     injector_.wait_for_late_machines();
     wait_for_repair();
+    for (const auto& source : sources_) source->set_lost_nodes({});
   }
 
   void run_with_drains() {

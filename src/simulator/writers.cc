@@ -44,7 +44,7 @@ void HoldingSource::perform_action() {
       get_random().draw_one_in(100)) {
     silence_end_time_ = now + get_random().draw_uniform(0, kSecond);
   }
-  if (!avoided_nodes_.empty()) silence_end_time_ = now;
+  if (!lost_nodes_.empty()) silence_end_time_ = now;
   if (now >= std::max(next_send_time_, silence_end_time_)) {
     send_unacknowledged();
   }
@@ -91,9 +91,10 @@ IngestBatch HoldingSource::create_batch() const {
 
 void HoldingSource::send_unacknowledged() {
   if (is_request_outstanding_ || get_random().draw_one_in(10)) {
+    const bool was_lost = lost_nodes_.contains(node_);
     do {
       node_ = get_cluster().draw_node();
-    } while (avoided_nodes_.contains(node_));
+    } while (was_lost && lost_nodes_.contains(node_));
   }
   is_request_outstanding_ = true;
   next_send_time_ = get_time() + request_timeout_;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -21,10 +22,10 @@ class HoldingSource : public Client {
   void stop_readings() { produces_readings_ = false; }
   bool has_unacknowledged_readings() const { return !unacknowledged_.empty(); }
 
-  // While `nodes` is not empty, the source has no silence of its own, and fails
-  // over to none of them. The bound on the lag requires both of a gateway.
-  void set_avoided_nodes(std::set<NodeIndex> nodes) {
-    avoided_nodes_ = std::move(nodes);
+  // While `nodes` is not empty, the source has no silence of its own, and tries
+  // no two of them in succession. Otherwise it could exceed max_hold by chance.
+  void set_lost_nodes(std::set<NodeIndex> nodes) {
+    lost_nodes_ = std::move(nodes);
   }
 
   // Falls silent for good, as a gateway that has failed.
@@ -44,7 +45,7 @@ class HoldingSource : public Client {
   std::string name_;
   Duration request_timeout_;
   NodeIndex node_;
-  std::set<NodeIndex> avoided_nodes_;
+  std::set<NodeIndex> lost_nodes_;
   std::optional<Duration> max_disorder_;
   // The source produces no more readings at or before this time.
   Time watermark_;
