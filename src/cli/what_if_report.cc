@@ -94,8 +94,23 @@ std::string format_departure(const json& departure) {
   return text;
 }
 
+// Marks one that the runs do not separate from other stations.
 std::string format_bottleneck(const json& bottleneck) {
-  return format_text(bottleneck["object"]);
+  const std::size_t count = bottleneck.value("candidates", json()).size();
+  return format_text(bottleneck["object"]) + (count > 1 ? " (uncertain)" : "");
+}
+
+std::string format_bottleneck_candidates(const json& bottleneck) {
+  constexpr std::size_t kMaxNameCount = 10;
+  const json names = bottleneck.value("candidates", json::array());
+  if (names.size() < 2) return "";
+  std::string text = "any of these may gain most: " + format_text(names[0]);
+  for (std::size_t index = 1; index < std::min(names.size(), kMaxNameCount);
+       ++index)
+    text += ", " + format_text(names[index]);
+  if (names.size() > kMaxNameCount)
+    text += fmt::format(" and {} more", names.size() - kMaxNameCount);
+  return text + "; --sensitivity compares them\n";
 }
 
 // Appends the baseline's value if there is one.
@@ -241,7 +256,8 @@ std::string format_kpi_table(const json& result, const json& area) {
               select_scope(result["extension"][period], area)["job_count"]);
   }
   return format_table(rows) +
-         "bottleneck: " + format_pair(scope["bottleneck"], format_bottleneck);
+         "bottleneck: " + format_pair(scope["bottleneck"], format_bottleneck) +
+         format_bottleneck_candidates(scope["bottleneck"]);
 }
 
 std::string format_comparison(const json& result, const json& area,

@@ -27,6 +27,10 @@ target_compile_options(twinwarp_plant PRIVATE
   "$<$<CXX_COMPILER_ID:GNU>:-fno-ipa-sra;-fno-ipa-cp;-fno-partial-inlining>")
 
 if(TWINWARP_BUILD_TESTS)
-  target_compile_definitions(plant_test PRIVATE
-    TWINWARP_EXAMPLES_DIRECTORY="${PROJECT_SOURCE_DIR}/examples")
+  add_executable(twinwarp_bottleneck_benchmark kpi/bottleneck_benchmark_main.cc)
+  target_link_libraries(twinwarp_bottleneck_benchmark PRIVATE twinwarp_plant)
+  foreach(target plant_test twinwarp_bottleneck_benchmark)
+    target_compile_definitions(${target} PRIVATE
+      TWINWARP_EXAMPLES_DIRECTORY="${PROJECT_SOURCE_DIR}/examples")
+  endforeach()
 endif()

@@ -120,7 +120,9 @@ json KpiAccumulator::describe_interval(const PlantVersion& plant,
                                  Duration duration, json& kpis) {
     if (duration == end.time - start_time) return;
     json restricted = plant.describe_object_kpis(from, to, duration);
-    if (!object_) restricted["bottleneck"] = kpis["bottleneck"];
+    for (const char* const field : {"bottleneck", "bottleneck_candidates"}) {
+      if (kpis.contains(field)) restricted[field] = kpis[field];
+    }
     restricted["covered_seconds"] = static_cast<double>(duration) / kSecond;
     kpis = std::move(restricted);
   };

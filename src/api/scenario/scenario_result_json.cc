@@ -233,10 +233,13 @@ class ResultDescriber {
   }
 
   json describe_bottleneck(const BottleneckEstimate& estimate) const {
-    return {
+    json description = {
         {"object", estimate.object ? json(plant_.objects[*estimate.object].name)
                                    : json()},
         {"probability", estimate.probability}};
+    for (const ObjectIndex object : estimate.candidates)
+      description["candidates"].push_back(plant_.objects[object].name);
+    return description;
   }
 
   json describe_scope(std::size_t scope) const {

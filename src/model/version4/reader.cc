@@ -35,12 +35,20 @@ plant::KpiTotals Reader::count_kpis(const Snapshot& snapshot) const {
   return totals;
 }
 
-// The bottleneck was the station that was active longest.
+// The bottleneck was the station that was active longest, without candidates.
 plant::KpiReport Reader::derive_kpi_report(const plant::KpiTotals& from,
                                            const plant::KpiTotals& to) const {
   plant::KpiReport report = PlantVersion::derive_kpi_report(from, to);
-  plant::assign_bottlenecks(
-      from, to, [](std::vector<plant::ActiveTime>&) {}, report);
+  const auto list_active_times = [](const auto& increases) {
+    std::vector<plant::StationLoad> loads;
+    loads.reserve(increases.size());
+    for (const plant::ActiveTime& increase : increases)
+      loads.push_back({increase.object, increase.area, increase.milliseconds});
+    return loads;
+  };
+  plant::assign_bottlenecks(from, to, list_active_times, report);
+  report.plant.bottleneck_candidates.clear();
+  for (plant::Kpis& kpis : report.areas) kpis.bottleneck_candidates.clear();
   return report;
 }
 

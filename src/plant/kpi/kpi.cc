@@ -113,7 +113,8 @@ std::optional<ActiveTime> add_object_share(const PlantDefinition& definition,
                       times[kWorking] + times[kDown] + times[kSetup],
                       times[kOffShiftIndex],
                       times[kStarved],
-                      times[kBlocked]};
+                      times[kBlocked],
+                      times[kDown]};
   }
   if (!definition.area_profiles[object.area].has_station) {
     add_activity(object, view, time, share.area);
@@ -360,39 +361,38 @@ KpiReport derive_kpi_report(const PlantDefinition& definition,
         interval);
   }
   StationLoadMeter meter(definition, {from.time, to.time});
-  const auto convert_to_loads = [&](std::vector<ActiveTime>& increases) {
-    for (ActiveTime& increase : increases)
-      increase.milliseconds = meter.compute_load(increase);
-    pool_lane_loads(definition, increases);
+  const auto compute_loads = [&](const std::vector<ActiveTime>& increases) {
+    std::vector<StationLoad> loads;
+    loads.reserve(increases.size());
+    for (const ActiveTime& increase : increases)
+      loads.push_back(meter.measure_load(increase));
+    pool_lane_loads(definition, loads);
+    return loads;
   };
-  assign_bottlenecks(from, to, convert_to_loads, report);
+  assign_bottlenecks(from, to, compute_loads, report);
   return report;
 }
 
 void assign_bottlenecks(
     const KpiTotals& from, const KpiTotals& to,
-    absl::FunctionRef<void(std::vector<ActiveTime>&)> adjust_increases,
+    absl::FunctionRef<std::vector<StationLoad>(const std::vector<ActiveTime>&)>
+        compute_loads,
     KpiReport& report) {
   if (from.stations.size() != to.stations.size()) return;
-  for (const bool is_by_area : {false, true}) {
-    std::vector<ActiveTime> increases =
-        subtract_active_times(from, to, is_by_area);
-    adjust_increases(increases);
-    const std::span<Kpis> scopes =
-        is_by_area ? std::span(report.areas) : std::span(&report.plant, 1);
-    for (Kpis& kpis : scopes) kpis.bottleneck.reset();
-    std::vector<std::int64_t> max_loads(scopes.size());
-    for (const ActiveTime& entry : increases) {
-      std::int64_t& max_load = max_loads.at(entry.area);
-      std::optional<ObjectIndex>& bottleneck = scopes[entry.area].bottleneck;
-      // The lowest index wins a tie.
-      if (entry.milliseconds > max_load ||
-          (entry.milliseconds == max_load && entry.object < bottleneck)) {
-        max_load = entry.milliseconds;
-        bottleneck = entry.object;
-      }
-    }
-  }
+  const auto assign_scope = [](std::span<StationLoad> loads,
+                               std::size_t max_count, Kpis& kpis) {
+    kpis.bottleneck_candidates = list_bottleneck_candidates(loads, max_count);
+    kpis.bottleneck.reset();
+    if (!kpis.bottleneck_candidates.empty())
+      kpis.bottleneck = kpis.bottleneck_candidates.front();
+  };
+  auto plant_loads = compute_loads(subtract_active_times(from, to, false));
+  assign_scope(plant_loads, kMaxPlantCandidateCount, report.plant);
+  auto area_loads =
+      group_loads_by_area(compute_loads(subtract_active_times(from, to, true)),
+                          report.areas.size());
+  for (std::size_t area = 0; area < area_loads.size(); ++area)
+    assign_scope(area_loads[area], kMaxAreaCandidateCount, report.areas[area]);
 }
 
 nlohmann::json convert_to_json(const PlantDefinition& definition,
@@ -411,6 +411,8 @@ nlohmann::json convert_to_json(const PlantDefinition& definition,
       {"bottleneck", kpis.bottleneck
                          ? Json(definition.objects[*kpis.bottleneck].name)
                          : Json()}};
+  for (const ObjectIndex object : kpis.bottleneck_candidates)
+    result["bottleneck_candidates"].push_back(definition.objects[object].name);
   for (std::size_t activity = 0; activity < kActivityCount; ++activity) {
     result[std::string(kActivityNames[activity]) + "_share"] =
         kpis.activity_shares[activity];

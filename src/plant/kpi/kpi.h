@@ -50,6 +50,7 @@ struct ActiveTime {
     off_shift_milliseconds += sign * other.off_shift_milliseconds;
     starved_milliseconds += sign * other.starved_milliseconds;
     blocked_milliseconds += sign * other.blocked_milliseconds;
+    down_milliseconds += sign * other.down_milliseconds;
   }
 
   ObjectIndex object = 0;
@@ -59,6 +60,18 @@ struct ActiveTime {
   std::int64_t off_shift_milliseconds = 0;
   std::int64_t starved_milliseconds = 0;
   std::int64_t blocked_milliseconds = 0;
+  std::int64_t down_milliseconds = 0;
+};
+
+// Trivially copyable, without padding.
+struct StationLoad {
+  ObjectIndex object = 0;
+  AreaIndex area = 0;
+  std::int64_t milliseconds = 0;
+  // A station whose load is lower by up to this share may gain more.
+  float tolerance = 0;
+  // 0 if it was off shift or out of service throughout, and otherwise 1.
+  std::uint32_t was_available = 0;
 };
 
 // What some objects of one area add to the counters of the plant and the area.
@@ -135,6 +148,8 @@ struct Kpis {
   std::array<double, kActivityNames.size()> activity_shares{};
   // The station with the highest load; see StationLoadMeter.
   std::optional<ObjectIndex> bottleneck;
+  // Of list_bottleneck_candidates.
+  std::vector<ObjectIndex> bottleneck_candidates;
 };
 
 // Leaves Kpis::bottleneck absent.
@@ -151,15 +166,18 @@ struct KpiReport {
 KpiReport derive_kpi_report(const PlantDefinition& definition,
                             const KpiTotals& from, const KpiTotals& to);
 
-// Replaces each bottleneck of `report` by the station with the most
-// milliseconds, after `adjust_increases` has been applied to those of a scope.
+// Replaces each bottleneck of `report`, and its candidates. `compute_loads`
+// gets the increases of all stations, once for the plant and once for the
+// areas.
 void assign_bottlenecks(
     const KpiTotals& from, const KpiTotals& to,
-    absl::FunctionRef<void(std::vector<ActiveTime>&)> adjust_increases,
+    absl::FunctionRef<std::vector<StationLoad>(const std::vector<ActiveTime>&)>
+        compute_loads,
     KpiReport& report);
 
 // Returns the fields of `kpis` by name, with null for absent ones, the shares
-// as "working_share" and so on, and the bottleneck as an object name.
+// as "working_share" and so on, and objects by their names. Omits an empty
+// "bottleneck_candidates".
 nlohmann::json convert_to_json(const PlantDefinition& definition,
                                const Kpis& kpis);
 // Returns {"plant": KPIS, "areas": {NAME: KPIS}}.

@@ -39,6 +39,29 @@ std::int64_t StationLoadMeter::compute_load(const ActiveTime& increase) {
                       static_cast<double>(length - unusable_time));
 }
 
+StationLoad StationLoadMeter::measure_load(const ActiveTime& increase) {
+  // However long the interval, the stores around a station shift its gain.
+  constexpr double kMinTolerance = 0.05;
+  const auto active_time = static_cast<double>(
+      std::max<std::int64_t>(increase.milliseconds, 1) * kMillisecond);
+  const auto cycle_time = static_cast<double>(
+      plant_.objects[increase.object].parameters.process_time.mean);
+  // Few jobs say little. Downtime comes in few stops, which a shorter cycle
+  // does not shorten.
+  const double tolerance =
+      kMinTolerance + std::sqrt(cycle_time / active_time) +
+      static_cast<double>(increase.down_milliseconds * kMillisecond) /
+          active_time / 2;
+  return {.object = increase.object,
+          .area = increase.area,
+          .milliseconds = compute_load(increase),
+          .tolerance = static_cast<float>(tolerance),
+          .was_available = increase.milliseconds +
+                               increase.starved_milliseconds +
+                               increase.blocked_milliseconds !=
+                           0};
+}
+
 const StationLoadMeter::ShiftOverlap& StationLoadMeter::compute_overlap(
     std::uint16_t calendar, std::uint16_t other_calendar) {
   const auto [entry, is_new] =
@@ -77,16 +100,16 @@ const LaneStation* find_lane_station(const PlantDefinition& plant,
 }
 
 void pool_lane_loads(const PlantDefinition& plant,
-                     std::vector<ActiveTime>& loads) {
+                     std::vector<StationLoad>& loads) {
   struct Lane {
     double load = 0;
     double cycle_time = 1;
     // Whether a station was off shift or out of service throughout.
     bool is_closed = false;
-    std::vector<ActiveTime*> stations;
+    std::vector<StationLoad*> stations;
   };
   std::map<ObjectIndex, std::map<std::uint16_t, Lane>> splits;
-  for (ActiveTime& entry : loads) {
+  for (StationLoad& entry : loads) {
     const LaneStation* const station = find_lane_station(plant, entry.object);
     if (station == nullptr) continue;
     Lane& lane = splits[station->split][station->output];
@@ -95,9 +118,7 @@ void pool_lane_loads(const PlantDefinition& plant,
         std::max(lane.cycle_time,
                  static_cast<double>(
                      plant.objects[entry.object].parameters.process_time.mean));
-    lane.is_closed |= entry.milliseconds + entry.starved_milliseconds +
-                          entry.blocked_milliseconds ==
-                      0;
+    lane.is_closed |= entry.was_available == 0;
     lane.stations.push_back(&entry);
   }
   for (auto& [split, lanes] : splits) {
@@ -111,13 +132,41 @@ void pool_lane_loads(const PlantDefinition& plant,
     }
     for (const auto& [output, lane] : lanes) {
       if (lane.load <= throughput / capacity) continue;
-      for (ActiveTime* const entry : lane.stations) {
+      for (StationLoad* const entry : lane.stations) {
         entry->milliseconds =
             std::llround(static_cast<double>(entry->milliseconds) / lane.load *
                          (throughput / capacity));
       }
     }
   }
+}
+
+std::vector<std::vector<StationLoad>> group_loads_by_area(
+    const std::vector<StationLoad>& loads, std::size_t area_count) {
+  std::vector<std::vector<StationLoad>> areas(area_count);
+  for (const StationLoad& load : loads) areas.at(load.area).push_back(load);
+  return areas;
+}
+
+std::vector<ObjectIndex> list_bottleneck_candidates(
+    std::span<StationLoad> loads, std::size_t max_count) {
+  double min_load = 1;
+  for (const StationLoad& load : loads) {
+    min_load = std::max(min_load, static_cast<double>(load.milliseconds) *
+                                      (1.0 - load.tolerance));
+  }
+  const auto highest = loads.first(std::min(loads.size(), max_count));
+  std::partial_sort(loads.begin(), highest.end(), loads.end(),
+                    [](const StationLoad& left, const StationLoad& right) {
+                      return std::pair(left.milliseconds, right.object) >
+                             std::pair(right.milliseconds, left.object);
+                    });
+  std::vector<ObjectIndex> candidates;
+  for (const StationLoad& load : highest) {
+    if (static_cast<double>(load.milliseconds) >= min_load)
+      candidates.push_back(load.object);
+  }
+  return candidates;
 }
 
 }  // namespace twinwarp::plant

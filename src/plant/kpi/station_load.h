@@ -2,12 +2,17 @@
 
 #include <cstdint>
 #include <map>
+#include <span>
 #include <utility>
 #include <vector>
 
 #include "plant/kpi/kpi.h"
 
 namespace twinwarp::plant {
+
+// These bound the size of an answer for a large plant.
+inline constexpr std::size_t kMaxPlantCandidateCount = 200;
+inline constexpr std::size_t kMaxAreaCandidateCount = 20;
 
 // Ranks the stations for Kpis::bottleneck. See journal/bottleneck.md.
 class StationLoadMeter {
@@ -19,6 +24,8 @@ class StationLoadMeter {
   // time, over the time in which the calendars let the station work, times the
   // interval in milliseconds. `increase` is over the interval.
   std::int64_t compute_load(const ActiveTime& increase);
+  // Returns that load with its tolerance.
+  StationLoad measure_load(const ActiveTime& increase);
 
  private:
   // Of one calendar in the interval.
@@ -42,8 +49,17 @@ const LaneStation* find_lane_station(const PlantDefinition& plant,
 
 // A `first_free` split keeps its first lane busy even if the others are idle.
 // Scales the stations of such a lane down to the load of all lanes together.
-// ActiveTime::milliseconds of `loads` are results of compute_load.
 void pool_lane_loads(const PlantDefinition& plant,
-                     std::vector<ActiveTime>& loads);
+                     std::vector<StationLoad>& loads);
+
+// The result is indexed by AreaIndex.
+std::vector<std::vector<StationLoad>> group_loads_by_area(
+    const std::vector<StationLoad>& loads, std::size_t area_count);
+
+// Returns the stations whose load is within the tolerance of every other, by
+// falling load and then by index; `max_count` at most. Empty if none was
+// active. Reorders `loads`.
+std::vector<ObjectIndex> list_bottleneck_candidates(
+    std::span<StationLoad> loads, std::size_t max_count);
 
 }  // namespace twinwarp::plant

@@ -1,7 +1,7 @@
-#include <gtest/gtest-spi.h>
+#include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "plant/testing/test_plant.h"
+#include "plant/testing/random_shops.h"
 
 namespace twinwarp::plant {
 namespace {
@@ -72,13 +72,31 @@ TEST(StationLoadTest, StationsThatStoresDecoupleAreNotTheBottleneck) {
             plant.get_definition().find_object("framing-5"));
 }
 
-// Known issue: In a balanced plant, `bottleneck` can name the wrong station.
-TEST(StationLoadTest, OneShiftOfABalancedPlantGivesItsBottleneck) {
+TEST(StationLoadTest, OneShiftOfABalancedPlantHasItsBottleneckAsACandidate) {
   TestPlant plant(read_example("car-plant"), Mode::kForecast);
-  const auto bottleneck = plant.measure_until(8 * kHour).plant.bottleneck;
-  EXPECT_NONFATAL_FAILURE(
-      EXPECT_EQ(bottleneck, plant.get_definition().find_object("framing-5")),
-      "");
+  EXPECT_THAT(
+      plant.measure_until(8 * kHour).plant.bottleneck_candidates,
+      testing::Contains(plant.get_definition().find_object("framing-5")));
+}
+
+TEST(StationLoadTest, ClearlySlowestStationIsTheOnlyCandidate) {
+  TestPlant plant(format_two_calendar_plant(true, 20, 50));
+  EXPECT_THAT(plant.measure_until(8 * kHour).plant.bottleneck_candidates,
+              testing::ElementsAre(0));
+}
+
+TEST(StationLoadTest, CandidatesOfAShiftHaveTheStationThatGainsMost) {
+  int covered_count = 0;
+  for (std::uint64_t seed = 2000; seed < 2010; ++seed) {
+    const std::string file = RandomShops(seed).draw_file();
+    TestPlant plant(file, Mode::kForecast, /*seed=*/100);
+    const Kpis kpis =
+        plant.run_until(kDay).measure_until(kDay + 8 * kHour).plant;
+    if (SpeedUpGains(file, 5 * kDay)
+            .has_best_station(kpis.bottleneck_candidates))
+      ++covered_count;
+  }
+  EXPECT_GE(covered_count, 9);
 }
 
 }  // namespace

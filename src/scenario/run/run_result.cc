@@ -65,16 +65,33 @@ void merge_interval(const pb::RunResult::Interval& part,
 void complete_interval(const plant::PlantDefinition& definition,
                        pb::RunResult::Interval& interval) {
   if (interval.lane_loads().empty()) return;
-  auto loads = decode_array<plant::ActiveTime>(interval.lane_loads());
+  auto loads = decode_array<plant::StationLoad>(interval.lane_loads());
   interval.clear_lane_loads();
   plant::pool_lane_loads(definition, loads);
   pb::Bottleneck candidate;
-  for (const plant::ActiveTime& load : loads) {
+  for (const plant::StationLoad& load : loads) {
     candidate.set_object(load.object);
     candidate.set_milliseconds(load.milliseconds);
     update_longest_active(candidate,
                           (*interval.mutable_area_bottlenecks())[load.area]);
   }
+}
+
+void complete_period(const plant::PlantDefinition& definition,
+                     pb::RunResult::Period& period) {
+  auto loads = decode_array<plant::StationLoad>(period.loads());
+  // Unlike clear_loads, this frees the memory.
+  std::string().swap(*period.mutable_loads());
+  plant::pool_lane_loads(definition, loads);
+  const auto add_scope = [&](std::span<plant::StationLoad> scope_loads,
+                             std::size_t max_count) {
+    const auto objects =
+        plant::list_bottleneck_candidates(scope_loads, max_count);
+    period.add_scopes()->mutable_objects()->Add(objects.begin(), objects.end());
+  };
+  add_scope(loads, plant::kMaxPlantCandidateCount);
+  for (auto& area : plant::group_loads_by_area(loads, definition.areas.size()))
+    add_scope(area, plant::kMaxAreaCandidateCount);
 }
 
 void complete_due_orders(pb::RunResult& result) {
@@ -84,11 +101,6 @@ void complete_due_orders(pb::RunResult& result) {
   orders.resize(std::min(orders.size(), plant::kMaxDueOrderCount));
   result.mutable_outcome()->set_due_orders(
       std::string(get_array_bytes(orders)));
-}
-
-void merge_intervals(const auto& part, auto& merged) {
-  for (int index = 0; index < part.size(); ++index)
-    merge_interval(part[index], merged[index]);
 }
 
 void merge_all_but_samples(const pb::RunResult& part, pb::RunResult& merged) {
@@ -110,12 +122,11 @@ void merge_all_but_samples(const pb::RunResult& part, pb::RunResult& merged) {
   merged.mutable_due_evidence()->append(part.due_evidence());
   for (int scope = 0; scope < part.final_contents_size(); ++scope)
     merged.mutable_final_contents()->at(scope) += part.final_contents(scope);
-  merge_intervals(part.intervals(), *merged.mutable_intervals());
-  merge_intervals(part.cumulative_intervals(),
-                  *merged.mutable_cumulative_intervals());
-  if (part.has_extension_interval())
-    merge_interval(part.extension_interval(),
-                   *merged.mutable_extension_interval());
+  for (int index = 0; index < part.intervals_size(); ++index)
+    merge_interval(part.intervals(index), *merged.mutable_intervals(index));
+  for (int index = 0; index < part.periods_size(); ++index)
+    merged.mutable_periods(index)->mutable_loads()->append(
+        part.periods(index).loads());
 }
 
 }  // namespace
@@ -135,56 +146,58 @@ void KpiRecorder::record_sample(const Snapshot& snapshot) {
 }
 
 void KpiRecorder::record_totals(plant::KpiTotals totals) {
-  std::vector<plant::ActiveTime> stations = std::exchange(totals.stations, {});
-  if (!std::ranges::is_sorted(stations, {}, &plant::ActiveTime::object)) {
-    std::ranges::sort(stations, {}, &plant::ActiveTime::object);
-  }
-  if (result_.samples().empty() || totals.time == window_start_time_) {
-    first_stations_ = stations;
-    first_time_ = totals.time;
-  }
-  if (!result_.samples().empty()) {
-    record_bottlenecks(previous_stations_, stations,
-                       {previous_time_, totals.time}, *result_.add_intervals());
-    record_bottlenecks(first_stations_, stations, {first_time_, totals.time},
-                       *result_.add_cumulative_intervals());
-  }
-  if (window_end_time_ < end_time_) {
-    if (totals.time == window_end_time_) window_end_stations_ = stations;
-    if (totals.time == end_time_)
-      record_bottlenecks(window_end_stations_, stations,
-                         {window_end_time_, end_time_},
-                         *result_.mutable_extension_interval());
+  StationSample sample = {totals.time, std::exchange(totals.stations, {})};
+  if (!std::ranges::is_sorted(sample.stations, {}, &plant::ActiveTime::object))
+    std::ranges::sort(sample.stations, {}, &plant::ActiveTime::object);
+  if (result_.samples().empty() || sample.time == window_start_time_)
+    window_start_ = sample;
+  if (!result_.samples().empty()) record_interval(previous_, sample);
+  if (sample.time == end_time_) {
+    if (window_end_time_ < end_time_) {
+      record_period(window_start_, window_end_);
+      record_period(window_end_, sample);
+    }
+    record_period(window_start_, sample);
+  } else if (sample.time == window_end_time_) {
+    window_end_ = sample;
   }
   result_.add_samples(plant::encode_kpi_totals(totals));
-  previous_stations_ = std::move(stations);
-  previous_time_ = totals.time;
+  previous_ = std::move(sample);
 }
 
-void KpiRecorder::record_bottlenecks(const std::vector<plant::ActiveTime>& from,
-                                     const std::vector<plant::ActiveTime>& to,
-                                     plant::Interval times,
-                                     pb::RunResult::Interval& interval) const {
-  plant::StationLoadMeter meter(*definition_, times);
+void KpiRecorder::record_period(const StationSample& from,
+                                const StationSample& to) {
+  plant::StationLoadMeter meter(*definition_, {from.time, to.time});
+  std::string& loads = *result_.add_periods()->mutable_loads();
+  for (std::size_t index = 0; index < to.stations.size(); ++index) {
+    plant::ActiveTime increase = to.stations[index];
+    increase.add_times(from.stations[index], -1);
+    append_record(loads, meter.measure_load(increase));
+  }
+}
+
+void KpiRecorder::record_interval(const StationSample& from,
+                                  const StationSample& to) {
+  plant::StationLoadMeter meter(*definition_, {from.time, to.time});
+  pb::RunResult::Interval& interval = *result_.add_intervals();
   pb::Bottleneck candidate;
   pb::Bottleneck* longest = nullptr;
   // Sorted by object, like `to`.
   std::span lane_stations(definition_->lane_stations);
-  for (std::size_t index = 0; index < to.size(); ++index) {
-    if (index == 0 || to[index].area != to[index - 1].area) {
-      longest = &(*interval.mutable_area_bottlenecks())[to[index].area];
-    }
-    candidate.set_object(to[index].object);
-    plant::ActiveTime increase = to[index];
-    increase.add_times(from[index], -1);
-    increase.milliseconds = meter.compute_load(increase);
+  for (std::size_t index = 0; index < to.stations.size(); ++index) {
+    plant::ActiveTime increase = to.stations[index];
+    increase.add_times(from.stations[index], -1);
+    if (index == 0 || increase.area != to.stations[index - 1].area)
+      longest = &(*interval.mutable_area_bottlenecks())[increase.area];
     while (!lane_stations.empty() && lane_stations[0].station < increase.object)
       lane_stations = lane_stations.subspan(1);
     if (!lane_stations.empty() && lane_stations[0].station == increase.object) {
-      append_record(*interval.mutable_lane_loads(), increase);
+      append_record(*interval.mutable_lane_loads(),
+                    meter.measure_load(increase));
       continue;
     }
-    candidate.set_milliseconds(increase.milliseconds);
+    candidate.set_object(increase.object);
+    candidate.set_milliseconds(meter.compute_load(increase));
     update_longest_active(candidate, *longest);
   }
 }
@@ -231,13 +244,10 @@ pb::RunResult merge_run_results(std::vector<pb::RunResult> parts) {
 
 void complete_run_result(const plant::PlantDefinition& definition,
                          pb::RunResult& result) {
-  for (auto* const intervals :
-       {result.mutable_intervals(), result.mutable_cumulative_intervals()}) {
-    for (pb::RunResult::Interval& interval : *intervals)
-      complete_interval(definition, interval);
-  }
-  if (result.has_extension_interval())
-    complete_interval(definition, *result.mutable_extension_interval());
+  for (pb::RunResult::Interval& interval : *result.mutable_intervals())
+    complete_interval(definition, interval);
+  for (pb::RunResult::Period& period : *result.mutable_periods())
+    complete_period(definition, period);
   auto& crossings = *result.mutable_outcome()->mutable_crossings();
   std::sort(crossings.begin(), crossings.end(),
             [](const auto& left, const auto& right) {

@@ -37,10 +37,14 @@ class KpiRecorder : public RunRecorder {
   pb::RunResult take_result() override { return std::move(result_); }
 
  private:
-  void record_bottlenecks(const std::vector<plant::ActiveTime>& from,
-                          const std::vector<plant::ActiveTime>& to,
-                          plant::Interval times,
-                          pb::RunResult::Interval& interval) const;
+  // The stations at one sample, sorted by object.
+  struct StationSample {
+    Time time = 0;
+    std::vector<plant::ActiveTime> stations;
+  };
+
+  void record_interval(const StationSample& from, const StationSample& to);
+  void record_period(const StationSample& from, const StationSample& to);
   void record_final_state(const Snapshot& snapshot);
 
   SharedDefinition definition_;
@@ -48,13 +52,9 @@ class KpiRecorder : public RunRecorder {
   Time window_start_time_;
   Time end_time_;
   Time window_end_time_;
-  // Sorted by object.
-  std::vector<plant::ActiveTime> first_stations_;
-  std::vector<plant::ActiveTime> previous_stations_;
-  std::vector<plant::ActiveTime> window_end_stations_;
-  // Of first_stations_ and previous_stations_.
-  Time first_time_ = 0;
-  Time previous_time_ = 0;
+  StationSample window_start_;
+  StationSample window_end_;
+  StationSample previous_;
   pb::RunResult result_;
 };
 

@@ -6,6 +6,7 @@
 #include "base/compression.h"
 #include "base/cooperative_yield.h"
 #include "base/record_codec.h"
+#include "plant/kpi/station_load.h"
 #include "rpc/message_codec.h"
 #include "scenario/request.h"
 #include "scenario/run/run_result.h"
@@ -43,16 +44,41 @@ void append_percentiles(const auto& samples, std::size_t index,
         static_cast<float>(compute_percentile(values, percent)));
 }
 
-void append_bottleneck(const std::map<ObjectIndex, std::uint32_t>& counts,
-                       int replication_count,
+// A candidate of the result is one in at least half as many replications as the
+// most frequent candidate.
+void append_candidates(const BottleneckCounts& counts, ObjectIndex bottleneck,
+                       std::size_t max_count,
+                       pb::BottleneckEstimates::Candidates& candidates) {
+  int highest_count = 0;
+  for (const auto& entry : counts)
+    highest_count = std::max<int>(highest_count, entry.second.candidate_count);
+  std::vector<std::pair<ObjectIndex, BottleneckCount>> entries;
+  for (const auto& [object, count] : counts) {
+    if (object == bottleneck || 2 * count.candidate_count >= highest_count)
+      entries.emplace_back(object, count);
+  }
+  count_work_steps(counts.size());
+  std::ranges::stable_sort(entries, std::greater(), [&](const auto& entry) {
+    return std::tuple(entry.first == bottleneck, entry.second.candidate_count,
+                      entry.second.first_count);
+  });
+  entries.resize(std::min(entries.size(), max_count));
+  for (const auto& entry : entries) candidates.add_objects(entry.first);
+}
+
+void append_bottleneck(const BottleneckCounts& counts, int replication_count,
+                       std::size_t max_candidate_count,
                        pb::BottleneckEstimates& estimates) {
   std::pair<ObjectIndex, std::uint32_t> mode = {0, 0};
-  for (const auto& entry : counts) {
-    if (entry.second > mode.second) mode = entry;
+  for (const auto& [object, count] : counts) {
+    if (count.first_count > mode.second) mode = {object, count.first_count};
   }
   estimates.add_objects(mode.first);
   estimates.add_probabilities(static_cast<float>(mode.second) /
                               static_cast<float>(replication_count));
+  if (max_candidate_count == 0) return;
+  append_candidates(counts, mode.first, max_candidate_count,
+                    *estimates.add_candidates());
 }
 
 // Counts the rows that are not in a series, of all alternatives.
@@ -79,12 +105,16 @@ std::size_t estimate_result_bytes(const pb::ScenarioRequest& request,
                                   std::size_t area_count) {
   // Two aggregators have each row, and so does the encoded result.
   constexpr std::size_t kBytesPerRow = 3000;
+  // For the candidates of a row outside the series.
+  constexpr std::size_t kCandidateBytesPerRow = 2000;
   constexpr std::size_t kJsonBytesPerView = 10'000;
   const std::size_t row_count =
       count_total_rows(request, area_count) +
       (area_count + 1) * (list_series_times(request).size() - 1);
   return std::max(
-      row_count * kBytesPerRow + count_sample_bytes(request, area_count),
+      row_count * kBytesPerRow +
+          count_total_rows(request, area_count) * kCandidateBytesPerRow +
+          count_sample_bytes(request, area_count),
       area_count * kJsonBytesPerView * (request.includes_baseline() ? 3 : 1));
 }
 
@@ -219,7 +249,8 @@ void ResultAggregator::count_bottlenecks(const pb::RunResult& run,
                                       const pb::Bottleneck& bottleneck) {
       if (bottleneck.milliseconds() == 0) return;
       ++rows_[get_row_index(scope, interval)]
-            .bottleneck_counts[view][bottleneck.object()];
+            .bottleneck_counts[view][bottleneck.object()]
+            .first_count;
     };
     pb::Bottleneck longest;
     for (const auto& entry : bottlenecks.area_bottlenecks()) {
@@ -228,10 +259,21 @@ void ResultAggregator::count_bottlenecks(const pb::RunResult& run,
     }
     count_bottleneck(0, longest);
   };
-  count_interval(kWindowPeriod, run.cumulative_intervals(last_sample_ - 1));
-  if (period_count_ > 1) {
-    count_interval(kBeyondPeriod, run.extension_interval());
-    count_interval(kOverallPeriod, *run.cumulative_intervals().rbegin());
+  for (std::size_t period = 0; period < period_count_; ++period) {
+    // A shared baseline may have an extension that this request lacks.
+    const auto& scopes =
+        run.periods()
+            .rbegin()[static_cast<int>(period_count_ - 1 - period)]
+            .scopes();
+    for (int scope = 0; scope < scopes.size(); ++scope) {
+      BottleneckCounts& counts =
+          rows_[get_row_index(scope, period)].bottleneck_counts[view];
+      const auto& candidates = scopes[scope].objects();
+      count_work_steps(candidates.size());
+      for (const ObjectIndex object : candidates)
+        ++counts[object].candidate_count;
+      if (!candidates.empty()) ++counts[candidates[0]].first_count;
+    }
   }
   int sample = first_sample_;
   for (auto interval = period_count_; interval < interval_count_; ++interval)
@@ -292,7 +334,7 @@ void ResultAggregator::consume_state(const pb::ScenarioResult& result,
       for (auto size = consume_record<std::uint32_t>(state); size > 0; --size) {
         count_work_steps();
         const auto object = consume_record<ObjectIndex>(state);
-        counts[object] = consume_record<std::uint32_t>(state);
+        counts[object] = consume_record<BottleneckCount>(state);
       }
     }
   }
@@ -307,10 +349,13 @@ pb::ScenarioResult ResultAggregator::encode_totals() const {
       evaluate_settling(request_, alternative_index_, outcomes_);
   for (std::size_t scope = 0; scope < scope_count_; ++scope) {
     const Row* const rows = &rows_[get_row_index(scope, 0)];
-    append_row(rows[kWindowPeriod], *totals.mutable_totals());
+    const std::size_t max_count = scope == 0 ? plant::kMaxPlantCandidateCount
+                                             : plant::kMaxAreaCandidateCount;
+    append_row(rows[kWindowPeriod], max_count, *totals.mutable_totals());
     if (period_count_ == 1) continue;
-    append_row(rows[kBeyondPeriod], *totals.mutable_beyond_totals());
-    append_row(rows[kOverallPeriod], *totals.mutable_overall_totals());
+    append_row(rows[kBeyondPeriod], max_count, *totals.mutable_beyond_totals());
+    append_row(rows[kOverallPeriod], max_count,
+               *totals.mutable_overall_totals());
   }
   for (const auto& alternative : later_alternatives_)
     *totals.add_later_alternatives() = alternative.encode_totals();
@@ -350,7 +395,8 @@ void ResultAggregator::encode_result(pb::ScenarioRecord& record,
         scope == 0 ? *result.mutable_plant_series() : *area_series.add_areas();
     for (std::size_t interval = period_count_; interval < interval_count_;
          ++interval) {
-      append_row(rows_[get_row_index(scope, interval)], series);
+      append_row(rows_[get_row_index(scope, interval)],
+                 /*max_candidate_count=*/0, series);
     }
     if (request_.includes_baseline()) *result.add_onsets() = find_onset(scope);
   }
@@ -359,7 +405,9 @@ void ResultAggregator::encode_result(pb::ScenarioRecord& record,
   record.set_area_series(compress_bytes(area_series.SerializeAsString()));
 }
 
-void ResultAggregator::append_row(const Row& row, pb::KpiTable& table) const {
+void ResultAggregator::append_row(const Row& row,
+                                  std::size_t max_candidate_count,
+                                  pb::KpiTable& table) const {
   const int replication_count = outcomes_.scenario_runs_size();
   const auto append_view = [&](std::size_t view, pb::Estimates& estimates) {
     for (const MeanEstimator& estimator : row.metrics[view]) {
@@ -372,12 +420,12 @@ void ResultAggregator::append_row(const Row& row, pb::KpiTable& table) const {
   };
   append_view(kScenarioView, *table.mutable_scenario());
   append_bottleneck(row.bottleneck_counts[kScenarioView], replication_count,
-                    *table.mutable_scenario_bottlenecks());
+                    max_candidate_count, *table.mutable_scenario_bottlenecks());
   if (!request_.includes_baseline()) return;
   append_view(kBaselineView, *table.mutable_baseline());
   append_view(kDifferenceView, *table.mutable_difference());
   append_bottleneck(row.bottleneck_counts[kBaselineView], replication_count,
-                    *table.mutable_baseline_bottlenecks());
+                    max_candidate_count, *table.mutable_baseline_bottlenecks());
 }
 
 pb::ScenarioResult::Onset ResultAggregator::find_onset(

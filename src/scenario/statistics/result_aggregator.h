@@ -2,18 +2,25 @@
 
 #include <array>
 #include <cstddef>
-#include <map>
 #include <memory>
 #include <span>
 #include <string>
 #include <vector>
 
+#include "absl/container/btree_map.h"
 #include "scenario/context.h"
 #include "scenario/metrics.h"
 #include "scenario/scenario.pb.h"
 #include "scenario/statistics/statistics.h"
 
 namespace twinwarp {
+
+// In how many replications a station was the bottleneck, and a candidate.
+struct BottleneckCount {
+  std::uint16_t first_count = 0;
+  std::uint16_t candidate_count = 0;
+};
+using BottleneckCounts = absl::btree_map<ObjectIndex, BottleneckCount>;
 
 // Returns the size of the samples that the percentiles of `request` need.
 std::size_t count_sample_bytes(const pb::ScenarioRequest& request,
@@ -54,7 +61,7 @@ class ResultAggregator {
   // The KPIs of one scope and interval. Arrays are indexed by View.
   struct Row {
     std::array<std::array<MeanEstimator, kMetricNames.size()>, 3> metrics;
-    std::array<std::map<ObjectIndex, std::uint32_t>, 2> bottleneck_counts;
+    std::array<BottleneckCounts, 2> bottleneck_counts;
     // By replication; empty in a series. Copies of the aggregator share them.
     std::vector<const Samples*> samples;
   };
@@ -70,7 +77,8 @@ class ResultAggregator {
   std::vector<MetricValues> derive_rows(const pb::RunResult& run) const;
   void count_bottlenecks(const pb::RunResult& run, std::size_t view);
   bool meets_target(const std::vector<MetricValues>& rows) const;
-  void append_row(const Row& row, pb::KpiTable& table) const;
+  void append_row(const Row& row, std::size_t max_candidate_count,
+                  pb::KpiTable& table) const;
   pb::ScenarioResult encode_totals() const;
   void append_state(std::string& state) const;
   void consume_state(const pb::ScenarioResult& result, std::string_view& state);

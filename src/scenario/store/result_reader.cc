@@ -66,8 +66,14 @@ BottleneckEstimate get_bottleneck(const pb::KpiTable& table, View view,
   if (std::cmp_greater_equal(row, estimates.probabilities_size())) return {};
   const float probability = estimates.probabilities(static_cast<int>(row));
   if (probability == 0) return {};
-  return {estimates.objects(static_cast<int>(row)),
-          convert_to_shortest_double(probability).value_or(0)};
+  BottleneckEstimate estimate = {
+      estimates.objects(static_cast<int>(row)),
+      convert_to_shortest_double(probability).value_or(0)};
+  if (!estimates.candidates().empty()) {
+    const auto& objects = estimates.candidates(static_cast<int>(row)).objects();
+    estimate.candidates.assign(objects.begin(), objects.end());
+  }
+  return estimate;
 }
 
 }  // namespace twinwarp

@@ -27,6 +27,8 @@ struct BottleneckEstimate {
   // Absent if no station was active.
   std::optional<ObjectIndex> object;
   double probability = 0;
+  // See BottleneckEstimates.
+  std::vector<ObjectIndex> candidates;
 };
 
 // Requires: the record has that part of a result.

@@ -28,6 +28,14 @@ def test_pareto_chart_names_the_slow_station(start_cluster, browser):
     assert re.search(r"Cumulative\s+s3\s", text)
 
 
+def test_balanced_line_has_an_uncertain_bottleneck(start_cluster, browser):
+    plant = losses.create_line("61s")
+    cluster = start_cluster("--initial-downtime", "1h", plant=plant, node_count=1)
+    losses.wait_for_catch_up(cluster)
+    browser.open_page(cluster.url)
+    browser.wait_for_text("[aria-label='Whole plant']", "at least 5 stations may gain")
+
+
 def test_form_runs_both_studies(start_cluster, browser):
     browser.open_page(start_cluster(plant=SLOW_LINE, node_count=1).url)
     browser.click_control("What-if")

@@ -65,7 +65,8 @@ def test_period_beyond_the_window_has_its_own_bottleneck(api):
         assert extension["beyond"]["plant"]["bottleneck"] == {
             "object": "paint",
             "probability": 1,
-            "baseline": {"object": "weld", "probability": 1},
+            "candidates": ["paint"],
+            "baseline": {"object": "weld", "probability": 1, "candidates": ["weld"]},
         }
     assert shared_run_counts == [1, 0]
 

@@ -6,9 +6,10 @@ from datetime import datetime, timedelta, timezone
 
 import pytest
 
+from end_to_end.api.test_losses import wait_for_catch_up
 from end_to_end.what_if.test_what_if_faults import find_scheduler
 from local_cluster import REPOSITORY, run_twinwarp, wait_until
-from support.api_contract import ApiClient
+from support.api_contract import SECOND, ApiClient
 from support.what_if_support import run_scenario, submit_scenario, wait_for_scenario
 from twinwarp import ApiError, Client
 
@@ -170,6 +171,24 @@ def test_sensitivity_confirms_a_station_with_rare_long_failures(start_cluster):
     options = ("--url", cluster.url, "--horizon=1h", "--replications=2")
     report = run_twinwarp("what-if", *options, "--sensitivity=mttr=*1").stdout
     assert "These runs do not separate 17 objects" in report
+
+
+def test_bottleneck_has_the_candidates_that_the_data_does_not_separate(start_cluster):
+    plant = create_line(4, 2)
+    plant["objects"][1]["cycle_time"] = "59s"
+    cluster = start_cluster("--initial-downtime", "5h", plant=plant, node_count=1)
+    api, end = ApiClient(cluster), wait_for_catch_up(cluster)
+    kpis = Client(cluster.url).get_kpis(end - 4 * 3600 * SECOND, end)
+    assert kpis["plant"]["bottleneck_candidates"] == ["s2", "s0"]
+    assert kpis["areas"]["plant"]["bottleneck_candidates"] == ["s2", "s0"]
+    result = run_scenario(api, horizon="8h", replications=2)["result"]
+    assert result["plant"]["bottleneck"]["candidates"] == ["s2", "s0"]
+
+    report = run_twinwarp("what-if", "--url", cluster.url).stdout
+    assert "bottleneck: s2 (uncertain)\nany of these may gain most: s2, s0;" in report
+    options = ("--url", cluster.url, "--set", "s0:cycle_time=50s")
+    report = run_twinwarp("what-if", *options).stdout
+    assert "bottleneck: s2\n" in report and "any of these" not in report
 
 
 def test_examples(start_cluster):

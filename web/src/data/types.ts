@@ -181,6 +181,7 @@ export interface PartAnswer extends Answer {
 
 export type Kpis = Record<string, number | null> & {
   bottleneck: string | null;
+  bottleneck_candidates?: string[];
 };
 
 export interface UndeterminedValue {
@@ -274,6 +275,7 @@ export interface LossReport {
 export interface Bottleneck {
   object: string | null;
   probability: number;
+  candidates?: string[];
 }
 
 export type Scope = Record<string, Estimate> & {

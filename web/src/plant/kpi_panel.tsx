@@ -1,4 +1,5 @@
 import type { VNode } from "preact";
+import { BottleneckCandidates } from "../common/bottleneck_candidates";
 import { StatusLabel, Table, Tiles } from "../common/components";
 import {
   formatDuration,
@@ -76,6 +77,7 @@ function KpiDetails({ kpis }: { kpis: Kpis }): VNode {
           MISSING_VALUE
         )}
       </p>
+      <BottleneckCandidates names={kpis.bottleneck_candidates} />
     </>
   );
 }

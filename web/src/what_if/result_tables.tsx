@@ -1,4 +1,5 @@
 import type { VNode } from "preact";
+import { BottleneckCandidates } from "../common/bottleneck_candidates";
 import { Table } from "../common/components";
 import {
   formatDateTime,
@@ -65,6 +66,7 @@ export function BottleneckCell(props: {
     <>
       <PlantLink kind="object" name={value.object} />{" "}
       <span class="note">in {formatRunCount(value.probability, runCount)}</span>
+      <BottleneckCandidates names={value.candidates} />
     </>
   ) : null;
 }
