@@ -33,16 +33,18 @@ The car plant without sensors and its calendar, 24 h from its start, `cycle_time
 | | CPU seconds | The first three, with their gains in jobs |
 |---|---|---|
 | Brute force | 193 | framing-5 4.2 +/- 2.9, wax-2 2.2 +/- 1.4, polish-2 1.6 +/- 1.4; then respot-a-5 1.6 and booth-c-1 1.2 |
-| Study, seed 1 | 34.8 | booth-c-1 1.5, wax-2 1.4, framing-5 1.3 |
+| The first design, seed 1 | 34.8 | booth-c-1 1.5, wax-2 1.4, framing-5 1.3 |
 | Seed 1000 | 35.2 | framing-5 1.7, booth-c-1 1.4, respot-b-7 1.0 |
 | Seed 2000 | 34.9 | respot-a-5 1.9, booth-c-1 1.1, respot-b-7 1.0 |
+| Dropping on evidence, seed 1 | 203 | respot-a-5 1.5, booth-c-1 1.5, wax-2 1.5, then framing-5 1.3; all 124 may be the best |
+| The same, with framing-5 20% slower | 60 | framing-5 106.5 +/- 3.6, which alone may be the best. 119 stations are dropped after 2 replications. |
 
-A study takes 18% of the CPU time, and each winner is among the first five of brute force. The rankings do not agree beyond that, and seed 2000 drops framing-5. No station of this balanced
-plant gains much more than the noise of 30 replications, so brute force does not separate its first five either.
+The last two are single runs on a busier machine. The first design took 18% of the CPU time, but seed 2000 dropped framing-5. No station of this balanced
+plant gains much more than the noise of 30 replications, so no evidence allows dropping one, and a study now costs as much as brute force.
 
 ## The reference plant
 
-One node, 1 h, 5 replications, one run of each; the node's peak memory was 573 MiB.
+With the first design: one node, 1 h, 5 replications, one run of each; the node's peak memory was 573 MiB.
 
 | Study | Runs, of which differential | CPU seconds |
 |---|---|---|

@@ -46,7 +46,8 @@ plant::KpiReport Reader::derive_kpi_report(const plant::KpiTotals& from,
       loads.push_back({increase.object, increase.area, increase.milliseconds});
     return loads;
   };
-  plant::assign_bottlenecks(from, to, list_active_times, report);
+  plant::assign_bottlenecks(get_definition(), from, to, list_active_times,
+                            report);
   report.plant.bottleneck_candidates.clear();
   for (plant::Kpis& kpis : report.areas) kpis.bottleneck_candidates.clear();
   return report;

@@ -3,13 +3,13 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 #include <numeric>
-#include <span>
 
 #include "absl/container/flat_hash_map.h"
 #include "base/cooperative_yield.h"
 #include "base/record_codec.h"
 #include "plant/flow/ideal_time.h"
 #include "plant/flow/transit_time.h"
+#include "plant/kpi/bottleneck.h"
 #include "plant/kpi/station_load.h"
 #include "plant/state/current_object.h"
 #include "plant/state/held_parts.h"
@@ -369,30 +369,26 @@ KpiReport derive_kpi_report(const PlantDefinition& definition,
     pool_lane_loads(definition, loads);
     return loads;
   };
-  assign_bottlenecks(from, to, compute_loads, report);
+  assign_bottlenecks(definition, from, to, compute_loads, report);
   return report;
 }
 
 void assign_bottlenecks(
-    const KpiTotals& from, const KpiTotals& to,
+    const PlantDefinition& definition, const KpiTotals& from,
+    const KpiTotals& to,
     absl::FunctionRef<std::vector<StationLoad>(const std::vector<ActiveTime>&)>
         compute_loads,
     KpiReport& report) {
   if (from.stations.size() != to.stations.size()) return;
-  const auto assign_scope = [](std::span<StationLoad> loads,
-                               std::size_t max_count, Kpis& kpis) {
-    kpis.bottleneck_candidates = list_bottleneck_candidates(loads, max_count);
+  auto scopes = list_bottleneck_candidates(
+      definition, compute_loads(subtract_active_times(from, to, false)),
+      compute_loads(subtract_active_times(from, to, true)));
+  for (std::size_t scope = 0; scope < scopes.size(); ++scope) {
+    Kpis& kpis = scope == 0 ? report.plant : report.areas.at(scope - 1);
     kpis.bottleneck.reset();
-    if (!kpis.bottleneck_candidates.empty())
-      kpis.bottleneck = kpis.bottleneck_candidates.front();
-  };
-  auto plant_loads = compute_loads(subtract_active_times(from, to, false));
-  assign_scope(plant_loads, kMaxPlantCandidateCount, report.plant);
-  auto area_loads =
-      group_loads_by_area(compute_loads(subtract_active_times(from, to, true)),
-                          report.areas.size());
-  for (std::size_t area = 0; area < area_loads.size(); ++area)
-    assign_scope(area_loads[area], kMaxAreaCandidateCount, report.areas[area]);
+    if (!scopes[scope].empty()) kpis.bottleneck = scopes[scope].front();
+    kpis.bottleneck_candidates = std::move(scopes[scope]);
+  }
 }
 
 nlohmann::json convert_to_json(const PlantDefinition& definition,

@@ -72,6 +72,12 @@ struct StationLoad {
   float tolerance = 0;
   // 0 if it was off shift or out of service throughout, and otherwise 1.
   std::uint32_t was_available = 0;
+  // Of the time in which the calendars let it work. The first includes setup.
+  float working_share = 0;
+  float starved_share = 0;
+  float blocked_share = 0;
+  // Its working time in cycles.
+  float job_count = 0;
 };
 
 // What some objects of one area add to the counters of the plant and the area.
@@ -146,9 +152,8 @@ struct Kpis {
   std::optional<double> oee;
   // Fractions that sum to 1, or all 0 for an empty interval.
   std::array<double, kActivityNames.size()> activity_shares{};
-  // The station with the highest load; see StationLoadMeter.
-  std::optional<ObjectIndex> bottleneck;
   // Of list_bottleneck_candidates.
+  std::optional<ObjectIndex> bottleneck;
   std::vector<ObjectIndex> bottleneck_candidates;
 };
 
@@ -170,7 +175,8 @@ KpiReport derive_kpi_report(const PlantDefinition& definition,
 // gets the increases of all stations, once for the plant and once for the
 // areas.
 void assign_bottlenecks(
-    const KpiTotals& from, const KpiTotals& to,
+    const PlantDefinition& definition, const KpiTotals& from,
+    const KpiTotals& to,
     absl::FunctionRef<std::vector<StationLoad>(const std::vector<ActiveTime>&)>
         compute_loads,
     KpiReport& report);

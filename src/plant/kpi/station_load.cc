@@ -5,7 +5,7 @@
 
 namespace twinwarp::plant {
 
-std::int64_t StationLoadMeter::compute_load(const ActiveTime& increase) {
+Duration StationLoadMeter::compute_unusable_time(const ActiveTime& increase) {
   const Duration off_shift_time =
       increase.off_shift_milliseconds * kMillisecond;
   Duration unusable_time = off_shift_time;
@@ -24,11 +24,16 @@ std::int64_t StationLoadMeter::compute_load(const ActiveTime& increase) {
       time += std::max<Duration>(pause_time - coupling->buffered_time, 0);
     unusable_time = std::max(unusable_time, time);
   }
+  return unusable_time;
+}
+
+std::int64_t StationLoadMeter::compute_load(const ActiveTime& increase) {
+  const Duration unusable_time = compute_unusable_time(increase);
   const Duration length = interval_.end - interval_.begin;
   const auto [shorter_wait, longer_wait] =
       std::minmax(increase.starved_milliseconds, increase.blocked_milliseconds);
   const std::int64_t pause_wait =
-      (unusable_time - off_shift_time) / kMillisecond;
+      unusable_time / kMillisecond - increase.off_shift_milliseconds;
   const std::int64_t load =
       increase.milliseconds +
       std::max<std::int64_t>(std::min({shorter_wait, longer_wait - pause_wait,
@@ -41,7 +46,7 @@ std::int64_t StationLoadMeter::compute_load(const ActiveTime& increase) {
 
 StationLoad StationLoadMeter::measure_load(const ActiveTime& increase) {
   // However long the interval, the stores around a station shift its gain.
-  constexpr double kMinTolerance = 0.05;
+  constexpr double kMinTolerance = 0.08;
   const auto active_time = static_cast<double>(
       std::max<std::int64_t>(increase.milliseconds, 1) * kMillisecond);
   const auto cycle_time = static_cast<double>(
@@ -52,14 +57,34 @@ StationLoad StationLoadMeter::measure_load(const ActiveTime& increase) {
       kMinTolerance + std::sqrt(cycle_time / active_time) +
       static_cast<double>(increase.down_milliseconds * kMillisecond) /
           active_time / 2;
+  const std::int64_t unusable_milliseconds =
+      compute_unusable_time(increase) / kMillisecond;
+  std::int64_t starved = increase.starved_milliseconds;
+  std::int64_t blocked = increase.blocked_milliseconds;
+  const bool was_available = increase.milliseconds + starved + blocked != 0;
+  (starved > blocked ? starved : blocked) -=
+      unusable_milliseconds - increase.off_shift_milliseconds;
+  const std::int64_t working =
+      increase.milliseconds - increase.down_milliseconds;
+  const auto compute_share = [&](std::int64_t milliseconds) {
+    const std::int64_t usable_milliseconds = std::max<std::int64_t>(
+        {(interval_.end - interval_.begin) / kMillisecond -
+             unusable_milliseconds,
+         milliseconds, 1});
+    return static_cast<float>(std::max<std::int64_t>(milliseconds, 0)) /
+           static_cast<float>(usable_milliseconds);
+  };
   return {.object = increase.object,
           .area = increase.area,
           .milliseconds = compute_load(increase),
           .tolerance = static_cast<float>(tolerance),
-          .was_available = increase.milliseconds +
-                               increase.starved_milliseconds +
-                               increase.blocked_milliseconds !=
-                           0};
+          .was_available = was_available ? 1U : 0U,
+          .working_share = compute_share(working),
+          .starved_share = compute_share(starved),
+          .blocked_share = compute_share(blocked),
+          .job_count =
+              static_cast<float>(static_cast<double>(working * kMillisecond) /
+                                 std::max(cycle_time, 1.0))};
 }
 
 const StationLoadMeter::ShiftOverlap& StationLoadMeter::compute_overlap(
@@ -139,34 +164,6 @@ void pool_lane_loads(const PlantDefinition& plant,
       }
     }
   }
-}
-
-std::vector<std::vector<StationLoad>> group_loads_by_area(
-    const std::vector<StationLoad>& loads, std::size_t area_count) {
-  std::vector<std::vector<StationLoad>> areas(area_count);
-  for (const StationLoad& load : loads) areas.at(load.area).push_back(load);
-  return areas;
-}
-
-std::vector<ObjectIndex> list_bottleneck_candidates(
-    std::span<StationLoad> loads, std::size_t max_count) {
-  double min_load = 1;
-  for (const StationLoad& load : loads) {
-    min_load = std::max(min_load, static_cast<double>(load.milliseconds) *
-                                      (1.0 - load.tolerance));
-  }
-  const auto highest = loads.first(std::min(loads.size(), max_count));
-  std::partial_sort(loads.begin(), highest.end(), loads.end(),
-                    [](const StationLoad& left, const StationLoad& right) {
-                      return std::pair(left.milliseconds, right.object) >
-                             std::pair(right.milliseconds, left.object);
-                    });
-  std::vector<ObjectIndex> candidates;
-  for (const StationLoad& load : highest) {
-    if (static_cast<double>(load.milliseconds) >= min_load)
-      candidates.push_back(load.object);
-  }
-  return candidates;
 }
 
 }  // namespace twinwarp::plant

@@ -2,7 +2,6 @@
 
 #include <cstdint>
 #include <map>
-#include <span>
 #include <utility>
 #include <vector>
 
@@ -10,11 +9,8 @@
 
 namespace twinwarp::plant {
 
-// These bound the size of an answer for a large plant.
-inline constexpr std::size_t kMaxPlantCandidateCount = 200;
-inline constexpr std::size_t kMaxAreaCandidateCount = 20;
-
-// Ranks the stations for Kpis::bottleneck. See journal/bottleneck.md.
+// Measures the stations for list_bottleneck_candidates. See
+// journal/bottleneck.md.
 class StationLoadMeter {
  public:
   StationLoadMeter(const PlantDefinition& plant, Interval interval)
@@ -24,7 +20,7 @@ class StationLoadMeter {
   // time, over the time in which the calendars let the station work, times the
   // interval in milliseconds. `increase` is over the interval.
   std::int64_t compute_load(const ActiveTime& increase);
-  // Returns that load with its tolerance.
+  // Returns that load with its tolerance and the shares.
   StationLoad measure_load(const ActiveTime& increase);
 
  private:
@@ -35,6 +31,8 @@ class StationLoadMeter {
     std::vector<Duration> pause_times;
   };
 
+  // Returns the time off shift, and in the pauses of other calendars.
+  Duration compute_unusable_time(const ActiveTime& increase);
   const ShiftOverlap& compute_overlap(std::uint16_t calendar,
                                       std::uint16_t other_calendar);
 
@@ -51,15 +49,5 @@ const LaneStation* find_lane_station(const PlantDefinition& plant,
 // Scales the stations of such a lane down to the load of all lanes together.
 void pool_lane_loads(const PlantDefinition& plant,
                      std::vector<StationLoad>& loads);
-
-// The result is indexed by AreaIndex.
-std::vector<std::vector<StationLoad>> group_loads_by_area(
-    const std::vector<StationLoad>& loads, std::size_t area_count);
-
-// Returns the stations whose load is within the tolerance of every other, by
-// falling load and then by index; `max_count` at most. Empty if none was
-// active. Reorders `loads`.
-std::vector<ObjectIndex> list_bottleneck_candidates(
-    std::span<StationLoad> loads, std::size_t max_count);
 
 }  // namespace twinwarp::plant

@@ -79,6 +79,17 @@ TEST(StationLoadTest, OneShiftOfABalancedPlantHasItsBottleneckAsACandidate) {
       testing::Contains(plant.get_definition().find_object("framing-5")));
 }
 
+TEST(StationLoadTest, BusiestStationIsNoBottleneckIfItOnlyFillsAStore) {
+  for (const std::uint64_t seed : {5, 30, 38}) {
+    const std::string file = RandomShops(seed).draw_file();
+    TestPlant plant(file, Mode::kForecast);
+    const Kpis kpis = plant.measure_until(30 * kDay).plant;
+    EXPECT_TRUE(SpeedUpGains(file, 10 * kDay)
+                    .has_best_station({kpis.bottleneck.value()}))
+        << "seed=" << seed;
+  }
+}
+
 TEST(StationLoadTest, ClearlySlowestStationIsTheOnlyCandidate) {
   TestPlant plant(format_two_calendar_plant(true, 20, 50));
   EXPECT_THAT(plant.measure_until(8 * kHour).plant.bottleneck_candidates,

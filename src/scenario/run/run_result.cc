@@ -5,6 +5,7 @@
 #include "base/cooperative_yield.h"
 #include "base/record_codec.h"
 #include "plant/changes/thresholds.h"
+#include "plant/kpi/bottleneck.h"
 #include "plant/kpi/deadlock.h"
 #include "plant/kpi/station_load.h"
 #include "plant/orders/due_orders.h"
@@ -83,15 +84,9 @@ void complete_period(const plant::PlantDefinition& definition,
   // Unlike clear_loads, this frees the memory.
   std::string().swap(*period.mutable_loads());
   plant::pool_lane_loads(definition, loads);
-  const auto add_scope = [&](std::span<plant::StationLoad> scope_loads,
-                             std::size_t max_count) {
-    const auto objects =
-        plant::list_bottleneck_candidates(scope_loads, max_count);
+  for (const auto& objects :
+       plant::list_bottleneck_candidates(definition, loads, loads))
     period.add_scopes()->mutable_objects()->Add(objects.begin(), objects.end());
-  };
-  add_scope(loads, plant::kMaxPlantCandidateCount);
-  for (auto& area : plant::group_loads_by_area(loads, definition.areas.size()))
-    add_scope(area, plant::kMaxAreaCandidateCount);
 }
 
 void complete_due_orders(pb::RunResult& result) {

@@ -6,7 +6,7 @@
 #include "base/compression.h"
 #include "base/cooperative_yield.h"
 #include "base/record_codec.h"
-#include "plant/kpi/station_load.h"
+#include "plant/kpi/bottleneck.h"
 #include "rpc/message_codec.h"
 #include "scenario/request.h"
 #include "scenario/run/run_result.h"
@@ -60,7 +60,7 @@ void append_candidates(const BottleneckCounts& counts, ObjectIndex bottleneck,
   count_work_steps(counts.size());
   std::ranges::stable_sort(entries, std::greater(), [&](const auto& entry) {
     return std::tuple(entry.first == bottleneck, entry.second.candidate_count,
-                      entry.second.first_count);
+                      -entry.second.rank_sum);
   });
   entries.resize(std::min(entries.size(), max_count));
   for (const auto& entry : entries) candidates.add_objects(entry.first);
@@ -106,7 +106,7 @@ std::size_t estimate_result_bytes(const pb::ScenarioRequest& request,
   // Two aggregators have each row, and so does the encoded result.
   constexpr std::size_t kBytesPerRow = 3000;
   // For the candidates of a row outside the series.
-  constexpr std::size_t kCandidateBytesPerRow = 2000;
+  constexpr std::size_t kCandidateBytesPerRow = 3000;
   constexpr std::size_t kJsonBytesPerView = 10'000;
   const std::size_t row_count =
       count_total_rows(request, area_count) +
@@ -270,9 +270,12 @@ void ResultAggregator::count_bottlenecks(const pb::RunResult& run,
           rows_[get_row_index(scope, period)].bottleneck_counts[view];
       const auto& candidates = scopes[scope].objects();
       count_work_steps(candidates.size());
-      for (const ObjectIndex object : candidates)
-        ++counts[object].candidate_count;
-      if (!candidates.empty()) ++counts[candidates[0]].first_count;
+      for (int rank = 0; rank < candidates.size(); ++rank) {
+        BottleneckCount& count = counts[candidates[rank]];
+        if (rank == 0) ++count.first_count;
+        ++count.candidate_count;
+        count.rank_sum += rank;
+      }
     }
   }
   int sample = first_sample_;

@@ -19,6 +19,8 @@ namespace twinwarp {
 struct BottleneckCount {
   std::uint16_t first_count = 0;
   std::uint16_t candidate_count = 0;
+  // Of its indexes among the candidates.
+  std::int32_t rank_sum = 0;
 };
 using BottleneckCounts = absl::btree_map<ObjectIndex, BottleneckCount>;
 
