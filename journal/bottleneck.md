@@ -47,3 +47,38 @@ Other random plants, with nine stations within 20% of each other and 100 days fo
 | Large stores | 25 | 26 |
 | Mixed stores | 27 | 29 |
 | Parallel stations | 29 | 27 |
+
+## Candidates
+
+Those plants were too easy. `RandomShops` adds unbuffered lines, random cycles and long repairs, and there the highest load was right in half of the plants even over 30 days.
+No figure of an interval can settle the close cases, so the answer lists the stations that it does not separate. The constants come from the seeds 0 to 199.
+
+| Tolerance of the leader's load | Has a right station over 1 h, 8 h and 30 days | Verdict |
+|---|---|---|
+| A constant | | Needs 43%, 19% and 10% for 95% of the answers |
+| 5% + 1 / √jobs + half of the downtime | 94%, 96%, 93% | 89.5% over 30 days on the seeds 1000 to 1199 |
+| The same with 8% | 95%, 97%, 98% | Chosen. Adds about one candidate. |
+
+A limit of 20 names left out `framing-5` in the first shift of the car plant, where 68 to 104 of 124 stations are candidates. The plant now lists 200.
+A what-if records the loads for its window and extension only. Before, it derived a cumulative bottleneck at every sample, and used two.
+
+## Following the waits
+
+The load fails where a station beside a store is always busy, while a coupled line behind that store sets the output. In one plant the named station gained 70 jobs, and the best 1,462.
+The chain of jobs that determines the output moves downstream where a station is blocked, and upstream where one is starved. As a random walk, its time at two neighbors
+has the ratio of the first's blocked share to the second's starved share. The product of those ratios along the flow, times a power of the working share, orders the candidates.
+
+| Order, on the seeds 0 to 199 | Right over 8 h, 30 days | Share of the best gain |
+|---|---|---|
+| Load | 48%, 55% | 66%, 73% |
+| Load with half of the lesser wait and of the downtime | 51%, 59% | 67%, 73% |
+| The product of the ratios alone | 52%, 63% | 70%, 80% |
+| Times the working share to the power of 10; chosen | 59%, 70% | 75%, 84% |
+
+Powers from 5 to 20, and floors of the shares from 0.3% to 10%, differ by three points at most. On the seeds 1000 to 1199, the order raises the right answers from 41.5% to 57.5% over 8 h,
+and from 48% to 69.5% over 30 days. [Plant validation](../docs/plant-validation.md#bottlenecks) has all figures.
+
+The car plant set no constant. In 30 days `framing-5` gains 92 jobs there, and `respot-a-5` 57. Over 8 h or 24 h, the load named one of the two in 1 of 6 intervals, and a prototype of this order in 5.
+Over 30 days both name `framing-5`.
+
+An area keeps the order of the loads. Far from the constraint, the product would name the station that is nearest to it, however fast that is. So does the series of a what-if, since the product needs all stations on one node.
