@@ -88,6 +88,7 @@ VoterLoad::Result VoterLoad::run_phase(const std::string& phase) {
   } else if (phase == "close") {
     load_->stop_gateways();
     for (const NodeIndex node : nodes) {
+      if (absent_nodes_.contains(node)) continue;
       close_source(node, std::to_string(node));
       close_source(node, std::to_string(node + nodes.size()));
     }
