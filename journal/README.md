@@ -180,6 +180,7 @@ describes the code of its time. The [docs](../docs) describe the present.
 - [The black-box checker](black-box-checker.md)
 - [Baseline](baseline.md)
 - [From 5 to 1,000 machines](scale.md)
+- [The voters' load in a large cluster](voter-load.md)
 - [One mechanism for each job](layout.md)
 - [Build time and CI time](build-time.md)
 - [Figures of earlier releases](earlier-figures.md)

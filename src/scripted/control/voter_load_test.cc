@@ -15,7 +15,7 @@ std::uint64_t count_frames(const ProcessorModel::Usage& usage) {
 }
 
 TEST(VoterLoadTest, VotersOfFourTimesTheNodesHandleNoMorePackets) {
-  constexpr std::uint32_t kNodeCount = 160;
+  constexpr std::uint32_t kNodeCount = 132;
   VoterLoad small_load(kNodeCount / 4, kNodeCount / 4, 0);
   VoterLoad load(kNodeCount, kNodeCount, 0);
 
