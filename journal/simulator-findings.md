@@ -286,6 +286,7 @@ About 20,000 seeds ran on eight successive builds, an eighth of them with zones.
 | 23005159 | Commit stopped for good. | A primary names the switches with which its epoch started. Members that had since recorded a plant edit refused that list, so none could catch up, and the log lost its quorum. |
 | 23003092 | A cold start never ended its health check. | Each return of a node in a crash loop restarted the wait for an absent one. No scripted test has this yet. |
 | 24001921, with zones | A damaged file stayed on a witness. | Its list was lost too, and only an epoch's first release erased unlisted files. No scripted test has this yet. |
-| 23000042 | Drains took the lag past 2 s. | Open. The remaining nodes were short of their `memory_budget` of 1 MiB. |
+| 574 and 825, with zones | A cold start with a cut link never committed. | Each failed epoch discarded the search for a relay to the voters, which the node's empty configuration lacked. `LinkFaultTest.AColdStartRelaysACutLinkBetweenVoters` has it. |
+| 23000042 | Drains took the lag past 2 s. | Open. The remaining nodes were short of their `memory_budget` of 1 MiB. On a later build, 300 seeds of drains passed. |
 
 Any change of timing changes a seed's run, so these reproduce only on the builds that found them.

@@ -48,9 +48,13 @@ LiveTwin::LiveTwin(const NodeContext& context)
 
 void LiveTwin::update_routes() {
   // Every node has called an absent voter, and would report it on its return.
-  for (const NodeIndex voter : context_.voters) {
-    if (!is_participant(state_.view.configuration, voter))
-      context_.messenger.get_routes().forget_silence(voter);
+  // Epochs that fail on a cut link must not restart the search for its relay.
+  const pb::Configuration& last = state_.view.configuration;
+  if (std::exchange(routes_epoch_, last.epoch()) != last.epoch()) {
+    for (const NodeIndex voter : context_.voters) {
+      if (!is_participant(last, voter))
+        context_.messenger.get_routes().forget_silence(voter);
+    }
   }
   // Commit waits for a link between two voters, and for one to a parent.
   if (context_.voters.contains_node(context_.get_index())) return;

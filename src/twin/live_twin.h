@@ -127,6 +127,8 @@ class LiveTwin : public TwinService {
 
   const NodeContext& context_;
   NodeState state_;
+  // That of the view at the last update_routes.
+  std::uint64_t routes_epoch_ = 0;
   std::optional<ControlNode> control_node_;
   CoordinatorClient coordinator_;
   // For the calls that the coordinator of a stopped cluster still serves. In

@@ -60,6 +60,20 @@ TEST_F(LinkFaultTest, TheOnlyCopyOfATailIsReadWithoutItsBulkLane) {
   EXPECT_EQ(count_readings(3, 5), 1);
 }
 
+TEST_F(LinkFaultTest, AColdStartRelaysACutLinkBetweenVoters) {
+  ScriptedCluster& cluster = start_cluster();
+  cluster.stop_nodes(cluster.list_nodes());
+  cluster.get_network().cut_links(2, {3, 4});
+  cluster.start_nodes(cluster.list_nodes());
+  const Time start_time = cluster.get_time();
+  // Each failed connection attempt ends the epoch.
+  for (int count = 0; count < 40; ++count) {
+    cluster.run_for(400 * kMillisecond);
+    cluster.get_network().fail_cut_links();
+  }
+  EXPECT_GT(cluster.get_service(0).get_statistics().commit_point, start_time);
+}
+
 TEST_F(LinkFaultTest, RequestsAreRelayedAroundAnUnwatchedLink) {
   ScriptedCluster& cluster = start_cluster({.node_count = 8});
   cluster.get_network().cut_links(2, {6});
