@@ -108,3 +108,30 @@ It then stayed near 1 s. Over 35 what-ifs ran at once, and restarted forever bec
 
 **Question.** A model of the voters' cores now shows bounded work at 500 nodes, but it assumes the cost of a packet and of a handshake, and has no what-ifs, disks or stalls of hosts.
 Does the same schedule now pass on machines, with a finished audit? 160 machines did not show the failure, so this needs the size at which it occurred.
+
+One run of 3b3ee4db, which has the [bounds on the voters' load](voter-load.md), on 495 machines with 1,000 gateways and 1,000,000 readings/s. `takeover_timeout` was 1h, so unaffected primaries kept their terms through an epoch,
+and the run cannot separate that gain from the other. The planners did not run during the faults, as they had before. **It is better, but does not pass.**
+
+| Phase | Length | Lag p50, ms | p99, ms | b7c387ca's p50 and p99 |
+|---|---|---|---|---|
+| Feed alone | 60 s | 388 | 825 | 456; 1,061 |
+| Churn | 60 s | 456 | 2,174 | 448; 7,993 |
+| A starved node, a paused node and a backlog, with the checker's clients | 40 s | 720 | 6,095 | 2,265; 8,777 |
+| Two machines destroyed | 30 s | 474 | 2,960 | 2,704; 4,966 |
+| A zone cut off | 30 s | 1,433 | 13,024 | 35,047; 73,047, with the return |
+| Its return | 30 s | 2,771 | 8,318 | |
+| Afterwards | 20 s | 361 | 1,674 | |
+
+The coordinator was idle for 53% of one profile, against 2% before; the node's process took 27%, and the virtual network most of the rest. No function had over 4%.
+The feeds sent 301 million readings, of which 0.04% were refused as late. `verify` agreed on 1 s at 40, 175 and 205 s.
+
+**What failed.**
+
+- **The closes.** When the feeds closed their 1,000 sources, the cluster had no coordinator for about 50 s, and the closes failed after 30 s. It then recovered by itself, which it had not done before.
+  The voters' logs that we kept end before that, so the cause is unknown. The model gives 1.7 s. It lacks the disks, and this network delays a packet by up to seconds if its peer was not addressed for 30 s,
+  as is the case between most nodes and the voters.
+- **The cut.** The zone was evicted within 2 s, and an epoch was active after 3.4 s. The lag still grew for 9 s more, in that epoch, without a silent node. The model does not show this, and we do not know the cause.
+- **The return** took 14 activated epochs in 17 s. The coordinator then resigned, because seven peers had found it silent.
+- **The audit** was stopped after 9 minutes of repeated queries. So again no promise is shown to hold at this size.
+
+After the feeds had ended, a minute with 20 planners had a lag p99 of 2.3 s and 28 epochs, and 7 of 21 what-ifs ended.

@@ -64,7 +64,9 @@ Slowdown 2, about 5,000 LPs, one run each. Cells are the highest lag in ms, unle
 | 500 | 1,913; 58% | 293 | 507 | 2,636 | 1,739 | 1,670 |
 | 1,000 | 1,783; 73% | 351 | 573 | 6,102 | 9,005 | 3,041 |
 
-Three other runs of the cut at 500 nodes had 1.6, 2.3 and 3.2 s.
+Three other runs of the cut at 500 nodes had 1.6, 2.3 and 3.2 s. **[Machines](scale.md#500-again) did much worse:** 13 s at the cut, 8.6 s at the return, and about 50 s without a coordinator at the closes.
+
+**A bug of one change.** Before its first activation a node sees no voter as a participant, so each attempt of an epoch forgot the search for a relay. A cold start with a cut link then never ended, in about 1 of 250 seeds.
 
 ## The timeout above 100 nodes
 
