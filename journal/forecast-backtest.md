@@ -47,6 +47,12 @@ at most counts. A full conveyor now counts as supply. That alone lowered its bia
 A common factor for the lines without samples would remove much of it here, but only because this ground truth slows all
 stations alike. It was not tried.
 
+## Effects of changes
+
+The [ten effects](../docs/plant-validation.md#effects-of-changes) are the same before and after the corrections of sinks and initial queues. The largest difference, 3.4 standard errors, is that of
+`booth-b-2` 50% slower: -108.7 jobs predicted, and -85.6 true. From the seeds 2000 and 3000 it is -68.6 against -54.5, and -90.4 against -95.0, each with standard errors of 4 to 5.
+So its sign depends on the start. The cause was not found.
+
 ## Open
 
 - Readers give no estimates. The twin's lanes then run too fast, and their queue lies behind them instead of before them.
