@@ -107,7 +107,7 @@ Figures here are virtual times of `scenario_scheduling_test.cc`, in which every 
 | A stall counts as slowness | Five pairs of 30 ms, and one node's thread never runs | 30.1 s | 1.1 s |
 
 **Which run may suspend which.** A request with a `precision` needs particular seeds, and so particular nodes. There are now three
-priorities: single runs and the forecast, the first replications of a narrow change, and the rest. An area stop gets no such priority. It would keep
+priorities: single runs and the forecast, the first replications of a narrow change, and the rest. An area stop first got no such priority; it [has it now](shift-change.md). It would keep
 a baseline's node for five times as long as a station stop and save only 30%, so its first replications take any idle node instead.
 A station stop does the same once its expected wait exceeds what the baseline saves.
 

@@ -8,21 +8,28 @@ on the reference plant and a third on the coupled one. **Both are missed.** Most
 
 ## Result
 
-CPU seconds for 8 h, forked from a live twin after 1 h; the mean of 8 station stops and of 2 area stops. Both versions ran at once on one core, on each of three
-cores of an overloaded machine, so compare only figures at the same position. Sharing a core's cache slows the coupled plant most.
+CPU seconds for 8 h at edf13d59: the median and range of three runs, and for stations the mean of four stops. Both builds ran at once, beside those of the other plants, on a server with a load of 70 to 190, which slows the plants without
+a lookahead by two to three times. Forks are from a live twin after 6 minutes of ground-truth readings. The week-old twin ran for 30 minutes with external IDs, and got 168 h of departures at its rate of shipping.
 
-| Plant | Run | 7ffd00f | Now | Million events |
-|---|---|---|---|---|
-| Reference | Full | 6.49, 6.50, 9.33 | 6.30, 6.30, 9.12 | 87 |
-| | Recording | 8.31, 8.42, 10.21 | 8.07, 8.14, 9.74 | 87 |
-| | Station stop | 1.34, 1.34, 2.15 | 1.03, 1.03, 1.64 | 12.8 to 7.7 |
-| | Area stop | 5.56, 5.74, 6.52 | 5.47, 5.45, 6.79 | 68 to 64 |
-| | One seed of a shift change, computed | 52, 53, 71 | 46, 46, 63 | |
-| Coupled | Full | 21.4, 22.5, 25.7 | 20.6, 22.1, 24.5 | 88 |
-| | Recording | 27.1, 35.3, 31.1 | 26.5, 33.5, 30.1 | 88 |
-| | Station stop | 4.88, 5.04, 4.69 | 2.63, 2.82, 2.91 | 18.4 to 10.1 |
-| | Area stop | 17.7, 16.8, 29.1 | 14.8, 15.3, 20.0 | 76 to 66 |
-| | One seed of a shift change, computed | 176, 183, 223 | 127, 140, 157 | |
+| Plant | Build | Full | Recording | Station stop | Area stop |
+|---|---|---|---|---|---|
+| Reference | 7ffd00f | 9.5 (8.7-9.7) | 11.9 (11.2-12.1) | 3.2 (2.9-3.2) | 8.2 (7.8-8.3) |
+| | Now | 8.5 (7.6-8.6) | 10.7 (10.0-10.9) | 2.3 (2.2-2.3) | 7.1 (6.8-7.5) |
+| A week old | 7ffd00f | 18.5 (17.0-18.7) | 24.9 (23.0-24.9) | 5.5 (5.3-5.7) | 14.8 (14.2-16.7) |
+| | Now | 8.7 (7.7-8.9) | 11.0 (9.8-11.3) | 2.1 (2.1-2.2) | 7.4 (6.8-7.6) |
+| Coupled | 7ffd00f | 34.3 (29.3-34.8) | 38.2 (32.8-40.0) | 10.5 (10.4-11.2) | 25.0 (23.6-25.3) |
+| | Now | 27.9 (26.7-29.8) | 31.7 (30.9-31.9) | 5.3 (5.2-5.5) | 20.9 (20.8-22.3) |
+| Short transfers | 7ffd00f | 34.9 (31.2-35.5) | 36.3 (34.7-37.3) | 6.6 (6.1-6.7) | 25.0 (22.1-25.3) |
+| | Now | 26.1 (25.5-27.8) | 30.3 (29.8-31.1) | 3.3 (3.3-3.6) | 20.0 (19.6-21.1) |
+| Shared fleets | 7ffd00f | 11.2 (10.2-11.6) | 14.6 (13.0-14.6) | 5.4 (5.1-5.4) | 10.9 (10.4-11.2) |
+| | Now | 10.0 (8.9-10.1) | 12.6 (11.5-13.2) | 4.0 (3.8-4.1) | 9.2 (8.8-9.8) |
+| Serial line | 7ffd00f | 30.6 (27.5-30.8) | 33.2 (29.0-34.1) | 0.28 (0.27-0.29) | 0.47 (0.43-0.57) |
+| | Now | 29.0 (26.2-29.2) | 31.0 (29.6-31.7) | 0.35 (0.33-0.36) | 0.54 (0.49-0.55) |
+| Car plant, in ms | 7ffd00f | 36 (35-38) | 52 (49-53) | 22 (21-25) | 24 (23-27) |
+| | Now | 35 (29-38) | 50 (47-52) | 20 (18-21) | 25 (21-26) |
+
+One seed of a shift change thus takes 1.25 times less on the reference plant, 1.5 times less on the coupled one, and 2.3 times less on the week-old twin. The serial line's stops are almost only fixed costs, and those have risen.
+The scheduler's [own waste](shift-change.md) comes on top.
 
 ## Each change
 
@@ -37,6 +44,10 @@ Rows marked *prototype* were measured on a prototype of the change, on 7ffd00f.
 | At the end of a run, decompress only pending inputs; walk the lane stations instead of searching them | A differential run without a change: 0.43 to 0.35 s; within noise for a stop | Yes |
 | [Keep the lines of a fleet on one worker](shared-fleets.md) | 120 rounds instead of 535 to 1,438 | Yes |
 | A precision of 3 jobs or 5% instead of 30 seeds | 4.2x fewer runs (prototype, on recorded pairs) | Yes |
+| An object's type in its summary, and a transfer's arrivals without a general `Step` | Full run 1.04x on two cores / not measured | Yes |
+| Prefetch a tile two groups ahead, and the senders of its next inputs | Station stop 1.02x on two cores / not applicable | Yes |
+| Find an output's group without a branch | Under 1%, and less code | Yes |
+| Huge pages, which [nodes disable](what-if-duty.md#huge-pages) | Full run 1.07x and 1.13x / 1.10x and 0.97x | No |
 | Prefetch into the second-level cache | Coupled full run 1.01x | No |
 | Also prefetch only five lines of each state | 1.00x and 1.08x on two cores | No |
 | Also prefetch a second upstream neighbor, or both | 0.96x; 0.94x | No |
