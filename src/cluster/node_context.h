@@ -30,14 +30,20 @@ struct NodeContext {
   Duration get_failure_timeout() const {
     return backoff.get_timeout(get_settings().failure_timeout());
   }
-  // The silence after which a primary or the coordinator loses that role.
+  // The silence after which any primary loses that role.
   Duration get_silence_timeout() const { return get_failure_timeout() / 2; }
-  // The same for a primary for which commit waits.
+  // The same for a primary that a wave waits for.
   Duration get_takeover_timeout() const {
-    const Duration setting = get_settings().takeover_timeout();
-    return setting == 0 ? get_silence_timeout()
-                        : std::min(get_silence_timeout(),
-                                   backoff.get_timeout(2 * setting) / 2);
+    const pb::Settings& settings = get_settings();
+    if (settings.takeover_timeout() == 0) return get_silence_timeout();
+    const Duration timeout =
+        backoff.get_takeover_timeout(settings.takeover_timeout());
+    return timeout < settings.failure_timeout() / 2 ? timeout
+                                                    : get_silence_timeout();
+  }
+  // The same for the coordinator, whose successor restarts all primaries.
+  Duration get_coordinator_timeout() const {
+    return std::min(get_silence_timeout(), 2 * get_takeover_timeout());
   }
   // The silence after which a node loses its replicas.
   Duration get_eviction_timeout() const {

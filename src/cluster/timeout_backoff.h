@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <cstddef>
 #include <cstdint>
 #include <utility>
@@ -26,6 +27,17 @@ class TimeoutBackoff {
                      is_engine_starting() ? engine_start_timeout_ : 0});
   }
 
+  // The silence after which a takeover costs less than waiting, but at least
+  // `minimum`. Returns kMaxTime while no member is demoted: a node that answers
+  // late is then more likely busy than stalled. See journal/takeover.md.
+  Duration get_takeover_timeout(Duration minimum) const {
+    if (!has_demoted_member_) return kMaxTime;
+    return std::max(get_timeout(2 * minimum) / 2,
+                    kTakeoverFactor * median_recovery_duration_);
+  }
+  // See Member.is_demoted.
+  void set_demoted_member(bool has_member) { has_demoted_member_ = has_member; }
+
   // Replacing an engine and writing its first commit batch are single tasks
   // over all of a node's objects, during which it answers no ping.
   void set_cluster_size(std::size_t object_count, std::uint32_t member_count) {
@@ -50,6 +62,12 @@ class TimeoutBackoff {
         now_ < recovery_expiry_time_ ? recovery_duration_ : 0;
     recovery_duration_ = now_ - epoch_start_time_;
     recovery_expiry_time_ = now_ + kRecoveryWindow;
+    std::shift_right(last_recovery_durations_.begin(),
+                     last_recovery_durations_.end(), 1);
+    last_recovery_durations_.front() = recovery_duration_;
+    auto sorted = last_recovery_durations_;
+    std::ranges::sort(sorted);
+    median_recovery_duration_ = sorted[sorted.size() / 2];
   }
   void record_wave(Time commit_time, Duration backlog,
                    Duration cluster_task_duration) {
@@ -92,6 +110,9 @@ class TimeoutBackoff {
   // journal/tail-tolerance-machines.md.
   static constexpr int kRecoveryFactor = 4;
   static constexpr Duration kRecoveryWindow = 30 * kSecond;
+  // With the election and the new grants, an epoch takes about twice as long as
+  // its recovery, and it delays the other nodes' answers.
+  static constexpr int kTakeoverFactor = 3;
   // About twice the longest such task; see journal/failover.md.
   static constexpr Duration kEngineStartTimeoutPerObject = 10 * kMicrosecond;
   static constexpr int kStartingCommitCount = 2;
@@ -115,6 +136,12 @@ class TimeoutBackoff {
   Duration recovery_duration_ = 0;
   Duration previous_recovery_duration_ = 0;
   Time recovery_expiry_time_ = kMinTime;
+  // The newest first. Without two measurements, the median is too long for a
+  // takeover.
+  std::array<Duration, 5> last_recovery_durations_ = {0, kHour, kHour, kHour,
+                                                      kHour};
+  Duration median_recovery_duration_ = kHour;
+  bool has_demoted_member_ = false;
   Duration engine_start_timeout_ = 0;
   // Since the start of the epoch.
   int commit_count_ = 0;

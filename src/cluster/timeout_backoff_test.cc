@@ -85,5 +85,25 @@ TEST(TimeoutBackoffTest, TimeoutFollowsTheLongestRecentTask) {
   EXPECT_EQ(backoff.get_timeout(kSetting), 900 * kMillisecond);
 }
 
+TEST(TimeoutBackoffTest, ATakeoverNeedsADemotedMemberAndFastRecoveries) {
+  constexpr Duration kMinimum = 50 * kMillisecond;
+  TimeoutBackoff backoff;
+  Time now = 0;
+  const auto run_epochs = [&](int count, Duration recovery_duration) {
+    for (; count > 0; --count) {
+      backoff.start_epoch(now, /*backlog=*/0);
+      backoff.record_tick(now += recovery_duration, /*cpu_time=*/0);
+      backoff.record_activation();
+    }
+  };
+  run_epochs(2, 10 * kMillisecond);
+  EXPECT_EQ(backoff.get_takeover_timeout(kMinimum), kMaxTime);
+  backoff.set_demoted_member(true);
+  EXPECT_EQ(backoff.get_takeover_timeout(kMinimum), kMinimum);
+  run_epochs(3, 45 * kMillisecond);
+  run_epochs(2, kMillisecond);
+  EXPECT_EQ(backoff.get_takeover_timeout(kMinimum), 135 * kMillisecond);
+}
+
 }  // namespace
 }  // namespace twinwarp

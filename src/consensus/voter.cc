@@ -191,7 +191,7 @@ Duration Voter::get_leader_silence() const {
 void Voter::handle_poll(NodeIndex candidate, Reply reply) {
   const bool is_leader_lost =
       get_leader_silence() >=
-      context_.get_silence_timeout() - context_.get_heartbeat_interval();
+      context_.get_coordinator_timeout() - context_.get_heartbeat_interval();
   send_reply(is_voting_ && (leader_ == candidate || is_leader_lost), false,
              std::move(reply));
 }

@@ -275,7 +275,7 @@ bool ControlNode::is_election_due() const {
   const NodeIndex rank =
       (voters.get_rank(self) + count - voters.get_rank(leader) - 1) % count;
   return voter_.get_leader_silence() >=
-         context_.get_silence_timeout() +
+         context_.get_coordinator_timeout() +
              rank * context_.get_heartbeat_interval() / 3;
 }
 

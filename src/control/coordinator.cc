@@ -112,16 +112,13 @@ void Coordinator::tick() {
 
 // The waves so detect a silent primary without any message of their own.
 void Coordinator::suspect_awaited_primaries() {
-  // Until some node has been silent, one that is late is more likely busy.
-  if (context_.get_settings().takeover_timeout() == 0 || !reports_ ||
-      std::ranges::none_of(configuration_.members(), &pb::Member::is_demoted)) {
-    return;
-  }
+  if (!reports_) return;
+  const Duration timeout = context_.get_takeover_timeout();
   const Duration age = machine_.get_phase() == Phase::kRecovering
                            ? machine_.get_phase_age(context_.get_running_time())
                            : (driver_ ? driver_->get_wave_age() : 0);
   std::vector<NodeIndex> nodes;
-  if (age >= context_.get_takeover_timeout() / 2)
+  if (timeout < context_.get_silence_timeout() && age >= timeout / 2)
     nodes = reports_->list_awaited_primaries();
   if (nodes.size() > kMaxProbedPrimaryCount) nodes.clear();
   membership_.set_awaited_primaries(std::move(nodes), age);

@@ -268,6 +268,8 @@ bool Participant::start_epoch(const pb::Directive& compressed) {
   context_.backoff.start_epoch(
       directive.commit_time(),
       directive.now() - directive.commit_time() - next.settings().lateness());
+  context_.backoff.set_demoted_member(
+      std::ranges::any_of(next.members(), &pb::Member::is_demoted));
   epoch_ = std::make_unique<EpochSession>(
       context_, state_, term_, std::move(directive), compressed, statistics_);
   on_begun_();
