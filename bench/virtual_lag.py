@@ -17,7 +17,7 @@ _WARM_UP_DURATION = 10 * SECOND
 
 
 def create_schedule(node_count: int, duration: int, seed: int) -> str:
-    """Returns the actions for src/scripted/virtual_lag_main.cc."""
+    """Returns the input of src/scripted/virtual_lag_main.cc."""
     actions = []
     for node, stalls in enumerate(create_stall_schedules(node_count, duration, seed)):
         for start, end in stalls:
@@ -27,15 +27,14 @@ def create_schedule(node_count: int, duration: int, seed: int) -> str:
         actions.append((fault.start_time, fault.kind, node))
         actions.append((fault.start_time + FAULT_DURATION, "heal", node))
     lines = (f"{t // MILLISECOND} {name} {node}" for t, name, node in sorted(actions))
-    return "\n".join(lines)
+    return "\n".join([str(node_count), *lines])
 
 
 def run_seed(options: argparse.Namespace, seed: int) -> list[tuple[int, ...]]:
     """Returns the lag in ms and the epoch for each millisecond after the warm-up."""
     duration = _WARM_UP_DURATION + options.seconds * SECOND
     schedule = create_schedule(options.nodes, duration, seed)
-    text = f"{options.nodes} {options.takeover_timeout_ms}\n{schedule}"
-    output = subprocess.check_output([options.program], input=text, text=True)
+    output = subprocess.check_output([options.program], input=schedule, text=True)
     lines = output.splitlines()[_WARM_UP_DURATION // MILLISECOND :]
     return [tuple(map(int, line.split())) for line in lines]
 
@@ -51,7 +50,6 @@ def main() -> None:
     parser.add_argument("--program", default="build/bin/twinwarp_virtual_lag")
     parser.add_argument("--nodes", type=int, default=80)
     parser.add_argument("--seconds", type=int, default=150)
-    parser.add_argument("--takeover-timeout-ms", type=int, default=50)
     parser.add_argument("--seeds", type=int, nargs="+", default=[1, 2, 3, 4])
     options = parser.parse_args()
     with ThreadPoolExecutor(4) as executor:

@@ -34,12 +34,9 @@ struct NodeContext {
   Duration get_silence_timeout() const { return get_failure_timeout() / 2; }
   // The same for a primary that a wave waits for.
   Duration get_takeover_timeout() const {
-    const pb::Settings& settings = get_settings();
-    if (settings.takeover_timeout() == 0) return get_silence_timeout();
-    const Duration timeout =
-        backoff.get_takeover_timeout(settings.takeover_timeout());
-    return timeout < settings.failure_timeout() / 2 ? timeout
-                                                    : get_silence_timeout();
+    const Duration setting = get_settings().failure_timeout();
+    const Duration timeout = backoff.get_takeover_timeout(setting / 6);
+    return timeout < setting / 2 ? timeout : get_silence_timeout();
   }
   // The same for the coordinator, whose successor restarts all primaries.
   Duration get_coordinator_timeout() const {

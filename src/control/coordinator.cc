@@ -532,10 +532,10 @@ void Coordinator::start_recovery() {
 
 void Coordinator::choose_terms(std::set<NodeIndex> suspects) {
   const std::optional<LastEpoch> last = std::exchange(last_epoch_, {});
-  const pb::Settings& settings = configuration_.settings();
   // Without the handover, another coordinator may have begun an epoch.
-  if (!last || !proposer_.has_handover() || settings.takeover_timeout() == 0 ||
-      settings.version() != last->configuration.settings().version()) {
+  if (!last || !proposer_.has_handover() ||
+      configuration_.settings().version() !=
+          last->configuration.settings().version()) {
     return;
   }
   continue_terms(last->configuration,

@@ -21,8 +21,6 @@ void request_settings(const NodeContext& context, Proposer& proposer,
   if (change.has_failure_timeout()) {
     settings.set_failure_timeout(change.failure_timeout());
   }
-  if (change.has_takeover_timeout())
-    settings.set_takeover_timeout(change.takeover_timeout());
   auto& max_holds = *settings.mutable_source_max_holds();
   for (const auto& [source, max_hold] : change.source_max_holds()) {
     max_holds[source] = max_hold;

@@ -27,14 +27,12 @@ struct SettingField {
   Duration maximum = kHour * 24 * 365 * 50;
 };
 
-inline constexpr std::array<SettingField, 9> kSettingFields = {{
+inline constexpr std::array<SettingField, 8> kSettingFields = {{
     {"lateness", "How late a writer that sends no watermarks may be", 0},
     {"max_hold", "How long a lagging source holds the commit point", 0},
     {"max_ahead", "How far ahead of wall-clock a reading may be", kSecond},
     {"failure_timeout", "The silence after which a node is evicted",
      50 * kMillisecond, kHour},
-    {"takeover_timeout", "The silence after which a standby replaces a primary",
-     0, kHour},
     {"grace_period", "How long a cold start waits before it moves LPs", 0},
     {"segment_duration", "The length of a history segment", 100 * kMillisecond},
     {"retention", "The age at which history is deleted; 0s keeps it", 0},

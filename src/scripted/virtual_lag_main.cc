@@ -1,7 +1,7 @@
 // Runs a ReferenceLoad in virtual time, for bench/virtual_lag.py. The input has
-// the number of nodes and takeover_timeout in ms, and then lines `MILLISECOND
-// ACTION NODE` in time order, in which node -1 is the coordinator at the start
-// of a fault. The output has the lag in ms and the epoch for each millisecond.
+// the number of nodes, and then lines `MILLISECOND ACTION NODE` in time order,
+// in which node -1 is the coordinator at the start of a fault. The output has
+// the lag in ms and the epoch for each millisecond.
 
 #include <fmt/format.h>
 
@@ -58,9 +58,7 @@ class FaultPlayer {
 
 void run_schedule() {
   ClusterOptions options{.lps_per_node = 2};
-  int takeover_milliseconds = 0;
-  std::cin >> options.node_count >> takeover_milliseconds;
-  options.settings.set_takeover_timeout(takeover_milliseconds * kMillisecond);
+  std::cin >> options.node_count;
   options.settings.set_lateness(0);
   ScriptedCluster cluster(options);
   cluster.start_nodes(cluster.list_nodes());

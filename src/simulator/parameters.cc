@@ -33,7 +33,6 @@ pb::Settings draw_settings(Random& random) {
   settings.set_segment_duration(random.draw_log_uniform(15, 300) * 10 *
                                 kMillisecond);
   settings.set_round_interval(random.draw_log_uniform(20, 120) * kMillisecond);
-  settings.set_takeover_timeout(random.draw_one_in(4) ? 0 : 50 * kMillisecond);
   return settings;
 }
 
@@ -66,13 +65,6 @@ Parameters draw_parameters(std::uint32_t node_count, Random& random,
              random.draw_one_in(8)) {
     parameters.settings.set_retention(parameters.settings.segment_duration() +
                                       random.draw_uniform(1, 4) * kSecond);
-  }
-  // A timeout below the delays of a healthy node adds needless takeovers.
-  if ((parameters.profile == Profile::kFaultModel ||
-       parameters.profile == Profile::kIntactDisks) &&
-      random.draw_one_in(3)) {
-    parameters.settings.set_takeover_timeout(random.draw_uniform(5, 25) *
-                                             kMillisecond);
   }
   parameters.memory_budget_bytes =
       random.draw_one_in(8) ? std::size_t{1} << 20 : std::size_t{512} << 20;

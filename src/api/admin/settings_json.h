@@ -12,7 +12,6 @@ inline nlohmann::json describe_settings(const pb::Settings& settings) {
           {"max_hold", format_duration(settings.max_hold())},
           {"max_ahead", format_duration(settings.max_ahead())},
           {"failure_timeout", format_duration(settings.failure_timeout())},
-          {"takeover_timeout", format_duration(settings.takeover_timeout())},
           {"retention", format_duration(settings.retention())}};
 }
 

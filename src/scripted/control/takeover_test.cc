@@ -16,7 +16,6 @@ class TakeoverTest : public ClusterFixture {
   void SetUp() override {
     ClusterOptions options{.node_count = 14};
     options.settings.set_lateness(0);
-    options.settings.set_takeover_timeout(50 * kMillisecond);
     start_cluster(options);
     // The takeover timeout applies from the first silence on.
     replace_primary(11);
