@@ -137,8 +137,14 @@ void InvariantChecker::record_admissions(const Invocation& invocation,
       const bool was_refused = reading.sequence == 0 &&
                                std::ranges::count(outcomes, Admission::kTooLate,
                                                   &Outcome::admission) > 0;
+      // Another writer may have stored a different value first.
+      const bool has_conflict =
+          std::ranges::any_of(outcomes, [&](const Outcome& outcome) {
+            return outcome.admission == Admission::kConflict &&
+                   outcome.value == reading.value;
+          });
       if (reading.time > held_since && !was_refused)
-        admission = Admission::kDuplicate;
+        admission = has_conflict ? Admission::kConflict : Admission::kDuplicate;
     }
     outcomes.push_back(
         {reading.value, admission, invocation.node, environment_.get_time()});

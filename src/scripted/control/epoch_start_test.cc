@@ -87,9 +87,11 @@ TEST_F(EpochStartTest, AWatermarkOfAnAbandonedEpochDoesNotCount) {
   const IngestBatch batch{.source = "gateway",
                           .watermark = cluster.get_time() + 100 * kMillisecond,
                           .readings = {{cluster.get_time() + kMillisecond, 1}}};
-  // Node 2 replaces the primary of LP 1, and stores the reading.
+  // Node 2 replaces the primary of LP 1, and stores the reading. The activation
+  // waits for the new primary of kStalledLp.
   set_quorum_stalled(kStalledLp, true);
-  cluster.get_machine(1).is_paused = true;
+  for (const NodeIndex node : {NodeIndex{1}, kStalledLp})
+    cluster.get_machine(node).is_paused = true;
   cluster.get_network().cut_links(1, {2});
   cluster.run_for(200 * kMillisecond);
   submit_batch(2, batch);
@@ -100,7 +102,8 @@ TEST_F(EpochStartTest, AWatermarkOfAnAbandonedEpochDoesNotCount) {
   ASSERT_EQ(get_epoch(), epoch);
 
   // The next epoch continues the log of node 1, which lacks it.
-  cluster.get_machine(1).is_paused = false;
+  for (const NodeIndex node : {NodeIndex{1}, kStalledLp})
+    cluster.get_machine(node).is_paused = false;
   cluster.run_for(10 * kMillisecond);
   cluster.stop_nodes({2});
   cluster.run_for(300 * kMillisecond);
