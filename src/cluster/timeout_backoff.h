@@ -17,8 +17,10 @@ class TimeoutBackoff {
  public:
   // `setting` is settings.failure_timeout.
   Duration get_timeout(Duration setting) const {
-    const Duration minimum =
-        std::max(setting, setting * member_count_ / kMaxUnscaledMemberCount);
+    const Duration minimum = std::max(
+        setting,
+        std::min(setting / kMaxUnscaledMemberCount, kMaxTimeoutPerMember) *
+            member_count_);
     const Duration busy_timeout = std::max(
         {backlog_ / 2, minimum * (1 + failed_epoch_count_),
          kRecoveryFactor * get_recovery_duration(),
@@ -102,6 +104,10 @@ class TimeoutBackoff {
   // With more nodes, stalls are more frequent and each epoch takes longer, so
   // the timeout grows in proportion. See journal/scale.md.
   static constexpr int kMaxUnscaledMemberCount = 100;
+  // A voter handles all nodes' reports of one fault in about this time for
+  // each. A longer setting has already allowed for that. See
+  // journal/voter-load.md.
+  static constexpr Duration kMaxTimeoutPerMember = 3 * kMillisecond;
   // The silence timeout is half of the result, and so three such tasks.
   static constexpr int kTaskFactor = 6;
   static constexpr Duration kTaskWindow = 10 * kSecond;

@@ -13,6 +13,8 @@ TEST(TimeoutBackoffTest, TimeoutAndItsLimitGrowWithALargeCluster) {
   EXPECT_EQ(backoff.get_timeout(kSetting), kSetting);
   backoff.set_cluster_size(0, 500);
   EXPECT_EQ(backoff.get_timeout(kSetting), 5 * kSetting);
+  EXPECT_EQ(backoff.get_timeout(4 * kSetting), 5 * kSetting);
+  EXPECT_EQ(backoff.get_timeout(6 * kSetting), 6 * kSetting);
   backoff.start_epoch(0, kMinute);
   EXPECT_EQ(backoff.get_timeout(kSetting), 20 * kSetting);
 }
