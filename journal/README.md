@@ -46,6 +46,7 @@ describes the code of its time. The [docs](../docs) describe the present.
 - [Tokens on all nodes, and the audit log](tokens-and-audit-log.md)
 - [Drains and joins](planned-moves.md)
 - [The cheap epoch](cheap-epoch.md)
+- [Takeover while the other primaries keep running](takeover.md)
 - [Repair as a bulk path](repair.md)
 - [Catching up in bulk steps](bulk-catch-up.md)
 - [Delta-encoding states without the model](packed-history.md)

@@ -68,7 +68,7 @@ We ran the end-to-end tests of what-ifs, orders, edits, queries, source deletion
 ## Terms for each group
 
 The [rules](tail-tolerance-rules.md) give each group its own terms, so that a change of members or of the coordinator keeps the engines (rules 4, 6 and 14).
-That was **not built**: every change is a cheap epoch. In stage 1, a change of primaries restarts all engines anyway, so terms would be a second
+Stage 1 did not have that, and every change was a cheap epoch; [takeovers](takeover.md) added it later. In stage 1, a change of primaries restarts all engines anyway, so terms would be a second
 mechanism for the rarer changes, and would save only the CPU times above. Three of the seven holes that Spin found are in keeping an engine or reissuing a term.
 
 | Rule | As built |

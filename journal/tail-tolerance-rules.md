@@ -1,7 +1,8 @@
 # Rules for tail tolerance, and their model checks
 
 **Status.** Stage 1 is built, with one term for all groups, which is the epoch. [The cheap epoch](cheap-epoch.md#terms-for-each-group) says
-how that changes rules 4, 6 and 14. Stage 2 is model-checked, but not built.
+how that changes rules 4, 6 and 14. Stage 2 is built with [other rules](takeover.md) than 7 to 9 and 15.
+Commit a9ac823f has the last version of `takeover.pml` for the rules below.
 [Firm grants](firm-grants.md), [two trees](two-trees.md) and [the writers](writer-failover.md#the-standby) have the changes to rules 10, 13 and 17.
 
 **Problem.** An acknowledgement waits for all three replicas, a commit waits for every primary, and any fault restarts every LP.
