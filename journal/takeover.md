@@ -62,6 +62,8 @@ It is now at least three times the median of five. With 24 nodes on an idle serv
 | Every epoch restarts all | 210; 211; 203 | 297; 293; 284 | 370; 367; 421 | 23; 23; 22 |
 | **As built** | 189; 188; 187 | 247; 240; 238 | 373; 302; 338 | 39; 34; 40 |
 
+In virtual time, four seeds of 150 s have a p99 of 269 ms as built, against 310. A recovery takes 22 ms there, so the timeout is about 66 ms.
+
 a9ac823f has the setting `takeover_timeout`, which chose between the designs. It was removed, since the timeout now adapts.
 
 ## What failed

@@ -85,6 +85,28 @@ class TwoWorkerTest : public testing::Test {
   TimeWarpEngine second_ = create_engine(model_, {0, 1}, 1);
 };
 
+TEST_F(TwoWorkerTest, ARestartedWorkerCancelsNoEventOfItsPredecessor) {
+  execute_reading(10, kSendConstant);
+  deliver_batches(first_, second_);
+  first_.commit_through(50, nullptr);
+  second_.commit_through(50, nullptr);
+  const auto owners = std::make_shared<std::vector<WorkerIndex>>(
+      std::vector<WorkerIndex>{0, 1});
+  second_.restart_workers([](WorkerIndex worker) { return worker == 0; },
+                          owners);
+  TimeWarpEngine restarted(model_, first_.take_snapshot(), owners, 0, {});
+  // Its first event gets the serial of the committed one, and is cancelled.
+  for (const auto& [time, action] :
+       {std::pair(60, kSendState), {55, kIncrement}}) {
+    restarted.add_reading({.time = time, .sequence = action});
+    restarted.run_events(1000, 1000);
+    deliver_batches(restarted, second_);
+  }
+  second_.run_events(1000, 1000);
+  EXPECT_EQ(get_value(second_, 1, 110), 7);
+  EXPECT_EQ(get_value(second_, 1, 160), 1);
+}
+
 // Simulator seeds 1258 and 107112: a wrong chain must stop, so that the
 // anti-messages behind it can catch up.
 TEST(TimeWarpEngineTest, DeepZeroDelayChainWaitsForTheNextGvtReport) {

@@ -22,12 +22,6 @@ MUTATIONS = [
         "if (!MUTANT) ORIGINAL",
     ),
     Mutation(
-        "reuse_serials_of_restarted_peer",
-        "kernel/time_warp_restart.cc",
-        "engine.highest_received_serial_ + 1",
-        "(MUTANT ? 0 : ORIGINAL)",
-    ),
-    Mutation(
         "accept_batch_of_ended_term",
         "twin/participant.cc",
         "batch.link_term() != link_term",
