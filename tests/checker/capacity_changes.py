@@ -27,7 +27,13 @@ class CapacityWriter:
             and entry["type"] in ("buffer", "conveyor", "oven")
             and entry["capacity"] > 1
         ]
-        entries = generator.sample(entries, min(len(entries), _MAX_OBJECT_COUNT))
+
+        def count_parts(entry: Any) -> int:
+            answer = client.get_json(f"/v1/objects/{entry['name']}")
+            return len(answer["state"]["parts"])
+
+        # Only an object with several parts can be above its capacity.
+        entries = sorted(entries, key=count_parts, reverse=True)[:_MAX_OBJECT_COUNT]
         self.capacities: dict[str, int] = {x["name"]: x["capacity"] for x in entries}
 
     def change_capacities(self) -> None:
