@@ -128,9 +128,17 @@ ParameterEstimates estimate_parameters(const ObjectDefinition& object,
                                        const StateView& state) {
   ParameterEstimates estimates = {get_current_parameters(object, state)};
   Parameters& parameters = estimates.parameters;
+  if (state.get_core().has_condition(kIsRemoved)) return estimates;
+  if (const auto travel = state.copy_record<TravelTimeRecord>();
+      travel.sample_count > 0 &&
+      travel.modeled_time == parameters.process_time.mean) {
+    set_mean(parameters.process_time, travel.estimated_time);
+    add_entry(object.type == ObjectType::kOven ? Parameter::kDwellTime
+                                               : Parameter::kTravelTime,
+              static_cast<double>(travel.sample_count), estimates);
+  }
   const auto* const record = state.find_record<ObservationRecord>();
-  if (record == nullptr || state.get_core().has_condition(kIsRemoved))
-    return estimates;
+  if (record == nullptr) return estimates;
   if (record->line.job_count > 0 && record->has_cycle_model(parameters) &&
       is_station(object.type) && record->cycle_time > 0) {
     set_mean(parameters.process_time,
@@ -156,13 +164,21 @@ void end_estimation(Step& step, bool uses_estimates) {
   step.erase_all_records<SectionQueueRecord>();
   step.erase_all_records<LineRecord>();
   step.erase_all_records<LineMemberRecord>();
-  if (step.get_view().find_record<ObservationRecord>() == nullptr) return;
+  step.erase_all_records<SightingPaceRecord>();
+  step.erase_all_records<GapLeaderRecord>();
+  step.erase_all_records<TransitRecord>();
+  step.erase_all_records<CommonFactorsRecord>();
+  step.erase_all_records<ReportedFactorsRecord>();
+  if (step.get_view().find_record<ObservationRecord>() == nullptr &&
+      step.get_view().find_record<TravelTimeRecord>() == nullptr)
+    return;
   const Duration cycle_time = step.get_parameters().process_time.mean;
   const Distribution mtbf = step.get_parameters().mtbf;
   const ParameterEstimates estimates =
       estimate_parameters(step.get_object(), step.get_view());
   step.erase_all_records<ObservationRecord>();
   step.erase_all_records<OutcomesRecord>();
+  step.erase_all_records<TravelTimeRecord>();
   step.erase_all_records<LineNeighborRecord>();
   step.erase_all_records<PlannedStopRecord>();
   step.erase_all_records<FaultObservationRecord>();

@@ -30,6 +30,8 @@ struct LineStage {
   // Of the link to the stage.
   double delay = 0;
   double waiting_time = 0;
+  // Including `waiting_time`.
+  double occupied_time = 0;
   std::array<double, kSimulatedJobCount> departure_times{};
 };
 
@@ -95,7 +97,7 @@ void simulate_line_job(const std::vector<LineStage*>& stages,
         time + stage.delay +
         draw_stage_time(stage, line, job,
                         derive_random_bits(random_bits, index));
-    time = end_time;
+    const double start_time = std::exchange(time, end_time);
     if (job > 0) {
       time = std::max(time, stage.departure_times[job - 1] +
                                 static_cast<double>(stage.object->pitch));
@@ -106,7 +108,9 @@ void simulate_line_job(const std::vector<LineStage*>& stages,
       if (!stages[next]->object->reserves_exit) break;
     }
     stage.departure_times[job] = time;
-    if (job >= kSurveyJobCount) stage.waiting_time += time - end_time;
+    if (job < kSurveyJobCount) continue;
+    stage.waiting_time += time - end_time;
+    stage.occupied_time += time - start_time;
   }
 }
 
@@ -285,6 +289,14 @@ LineModel simulate_line_members(const Step& step, const LineRecord& line,
   for (std::size_t index = 0; index < stages.size(); ++index) {
     slack_time += stages[index].waiting_time / kJobCount;
     model.members[index].slack_time = slack_time;
+  }
+  double idle_time = 0;
+  for (std::size_t index = stages.size(); index-- > 0;) {
+    const LineStage& stage = stages[index];
+    idle_time += std::max(stage.values.capacity * pace.mean_interval -
+                              stage.occupied_time / kJobCount,
+                          0.0);
+    model.members[index].idle_time = idle_time;
   }
   return model;
 }

@@ -18,6 +18,9 @@ struct LineModel {
     double slack_time = 0;
     // The share of the counts that its stop delays.
     double flow_share = 1;
+    // How much longer it can stop without costing a job, because free slots lie
+    // between it and the slowest station before it.
+    double idle_time = 0;
   };
 
   // From the counter's station up to the first station.

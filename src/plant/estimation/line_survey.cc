@@ -7,6 +7,8 @@
 #include <utility>
 
 #include "absl/container/flat_hash_set.h"
+#include "plant/estimation/common_factors.h"
+#include "plant/estimation/gap_leaders.h"
 #include "plant/estimation/line_model.h"
 #include "plant/estimation/neighbor_queries.h"
 #include "plant/estimation/observations.h"
@@ -208,6 +210,8 @@ void answer_survey(Step& step, ObjectIndex counter,
 
 void add_survey_reply(Step& step, ObjectIndex sender,
                       const SurveyReply& reply) {
+  exclude_corrected_values(step, reply.has_new_cycle_model,
+                           reply.has_new_failure_model);
   auto& line = step.upsert_record<LineRecord>();
   const LineSurvey& survey = reply.survey;
   if (reply.has_new_cycle_model) line.intervals = {};
@@ -422,6 +426,8 @@ double compute_stop_threshold(const LineRecord& line) {
 
 void start_survey(Step& step, const LineModel& model) {
   step.erase_all_records<LineMemberRecord>();
+  // A new record would invalidate `line`.
+  step.upsert_record<CommonFactorsRecord>();
   auto& line = step.upsert_record<LineRecord>();
   line.pace = model.pace;
   // A section has no uncounted neighbors.
@@ -436,6 +442,7 @@ void start_survey(Step& step, const LineModel& model) {
   close_count_window(step, line);
   discard_neighbor_stops(step, neighbors, line);
   SurveyMessage message = compute_factors(step, line, neighbors);
+  message.factors = exchange_common_factors(step, line, message.factors);
   line.survey = {};
   line.estimated_interval =
       line.pace.mean_interval * message.factors.cycle_time;
@@ -583,6 +590,10 @@ void observe_count(Step& step, std::int64_t increase, bool is_continuous) {
     rating = {.ratio = static_cast<float>(interval / line.pace.mean_interval),
               .is_stop = interval >= compute_stop_threshold(line),
               .is_unconstrained = line.uneven_count == 0};
+    rating->is_within_travel =
+        rating->is_stop &&
+        interval + 2 * line.pace.station_count * line.pace.mean_interval <
+            static_cast<double>(step.get_object().section.travel_time);
   }
   if (line.uneven_count > 0) --line.uneven_count;
   if (is_blocked || !is_measurable || interval >= compute_stop_threshold(line))
@@ -608,9 +619,14 @@ void observe_sighting(Step& step, bool is_continuous) {
   const bool is_measurable = is_continuous && !step.has_condition(kOffShift);
   auto& line = step.upsert_record<LineRecord>();
   const double interval = measure_count_interval(step, 1, line);
-  if (interval >= compute_stop_threshold(line)) {
-    // A stop itself causes the queue, so it is no fair sample. The lines behind
-    // the slowest one then make up for it at their own pace.
+  const auto gate = step.get_view().copy_record<GateRecord>(kReaderGate);
+  const bool follows_break =
+      static_cast<double>(step.get_time() - gate.increase_time) >
+      interval + mean_interval;
+  if (follows_break || interval >= compute_stop_threshold(line)) {
+    // A stop itself causes the queue, so it is no fair sample. So does a break,
+    // in which ovens empty. The lines behind the slowest one then make up for
+    // it at their own pace.
     line.uneven_count = kSurveyJobCount;
   } else if (has_own_pace && is_measurable) {
     add_count_interval(step, interval, 1, line);
@@ -696,6 +712,10 @@ void handle_estimation_message(Step& step, const Event& event) {
   } else if (message.kind == MessageKind::kNeighborDownShare) {
     step.upsert_record<NeighborDownShareRecord>(event.sender) =
         event.payload.decode<DownShareMessage>().record;
+  } else if (message.kind == MessageKind::kTransitSurvey) {
+    handle_transit_message(step, event);
+  } else if (message.kind == MessageKind::kCommonFactors) {
+    handle_common_factors_message(step, event);
   } else if (is_section_probe(event)) {
     handle_section_probe(step, event);
   } else if (handle_neighbor_query(step, event)) {

@@ -40,8 +40,8 @@ void leave_line(Step& step);
 void observe_count(Step& step, std::int64_t increase, bool is_continuous);
 // Likewise for a reader that reports a part.
 void observe_sighting(Step& step, bool is_continuous);
-// Handles kSupplyQuery, kSurvey, kSurveyReply, kLineStatus, kNeighborStatus and
-// kNeighborDownShare.
+// Handles kSupplyQuery, kSurvey, kSurveyReply, kLineStatus, kNeighborStatus,
+// kNeighborDownShare, kTransitSurvey and kCommonFactors.
 void handle_estimation_message(Step& step, const Event& event);
 
 }  // namespace twinwarp::plant

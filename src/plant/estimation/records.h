@@ -278,6 +278,75 @@ struct SectionQueueRecord {
   std::uint16_t has_supply = 0;
 };
 
+// On a reader; see plant/estimation/gap_leaders.h for this and the next three.
+struct SightingPaceRecord {
+  static constexpr RecordKind kKind = RecordKind::kSightingPace;
+
+  // The time of the last sighting, minus all time off shift until then.
+  Time clock = kMinTime;
+  // Follows the median of the intervals.
+  double typical_interval = 0;
+};
+
+// On a reader: a body that followed a gap at the previous reader, at `time`.
+struct GapLeaderRecord {
+  static constexpr RecordKind kKind = RecordKind::kGapLeader;
+
+  PartId id;
+  Time time = 0;
+};
+
+// On a reader whose section consists mostly of travel and dwell times.
+struct TransitRecord {
+  static constexpr RecordKind kKind = RecordKind::kTransit;
+
+  // Of the last gap leaders that no queue has delayed.
+  std::array<Duration, 16> transit_times{};
+  std::uint64_t sample_count = 0;
+  // The sums of the last survey: the modeled times that get a factor, and the
+  // estimates of the others.
+  Duration travel_time = 0;
+  Duration work_time = 0;
+  // The `travel_time` to which the samples belong.
+  Duration sampled_travel_time = 0;
+};
+
+// On a conveyor or an oven in that section.
+struct TravelTimeRecord {
+  static constexpr RecordKind kKind = RecordKind::kTravelTime;
+
+  Duration modeled_time = 0;
+  double estimated_time = 0;
+  // 0 without an estimate.
+  std::uint64_t sample_count = 0;
+};
+
+// Beside a LineRecord; see plant/estimation/common_factors.h.
+struct CommonFactorsRecord {
+  static constexpr RecordKind kKind = RecordKind::kCommonFactors;
+
+  // LineRecord::clock at the last survey.
+  Time clock = 0;
+  std::uint64_t survey_count = 0;
+  // Follows the lower quartile of the time between two surveys, over the
+  // modeled one. The line cannot be slower.
+  double max_cycle_factor = 1;
+  // The counts are those of the lines.
+  LineFactors factors;
+  bool has_corrected_cycle = false;
+  bool has_corrected_failures = false;
+  std::uint16_t reserved = 0;
+};
+
+// On the object that collects them: the own factors of the line whose gate is
+// the key. The oldest report is first.
+struct ReportedFactorsRecord {
+  static constexpr RecordKind kKind = RecordKind::kReportedFactors;
+
+  LineFactors factors;
+  std::uint32_t reserved = 0;
+};
+
 // On an object with the flag kIsInLine.
 struct LineMembershipRecord {
   static constexpr RecordKind kKind = RecordKind::kLineMembership;

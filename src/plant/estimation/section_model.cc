@@ -18,8 +18,6 @@ constexpr int kMaxFlowRoundCount = 2048;
 // A line with this share of the longest interval also sets the pace.
 constexpr double kMinLimitShare = 0.98;
 
-using FlowMap = std::map<ObjectIndex, double>;
-
 // Returns the share of the parts that leave `object` by `output`. The lanes of
 // a `first_free` split have equal shares; see pool_lane_intervals.
 double compute_output_share(const ObjectDefinition& object,
@@ -33,35 +31,6 @@ double compute_output_share(const ObjectDefinition& object,
   const std::vector<double>& weights = object.output_weights;
   return pass_rate * weights[output] /
          std::accumulate(weights.begin(), weights.end(), 0.0);
-}
-
-// Returns the jobs of each member for one part from each supplier.
-FlowMap compute_section_flows(const ObjectDefinitions& objects,
-                              const ReaderSection& section) {
-  FlowMap flows;
-  for (const ReaderSection::Member& member : section.members)
-    flows[member.object] = 0;
-  FlowMap departures;
-  for (const ObjectIndex supplier : section.suppliers) departures[supplier] = 1;
-  for (int round = 0; round < kMaxFlowRoundCount && !departures.empty();
-       ++round) {
-    FlowMap arrivals;
-    for (const auto& [index, flow] : departures) {
-      const Links& outputs = objects[index].outputs;
-      for (std::size_t output = 0; output < outputs.size(); ++output) {
-        const ObjectIndex peer = outputs[output].peer;
-        if (flows.contains(peer) || objects[peer].is_in_side_branch)
-          arrivals[peer] += flow * compute_output_share(objects[index], output);
-      }
-    }
-    for (const auto& [index, flow] : arrivals) {
-      if (flows.contains(index)) flows[index] += flow;
-    }
-    arrivals.erase(section.members[0].object);
-    std::erase_if(arrivals, [](const auto& x) { return x.second < 1e-4; });
-    departures = std::move(arrivals);
-  }
-  return flows;
 }
 
 struct SectionLine {
@@ -168,6 +137,34 @@ ReaderSection collect_reader_section(const Step& step) {
   return section;
 }
 
+FlowMap compute_section_flows(const ObjectDefinitions& objects,
+                              const ReaderSection& section) {
+  FlowMap flows;
+  for (const ReaderSection::Member& member : section.members)
+    flows[member.object] = 0;
+  FlowMap departures;
+  for (const ObjectIndex supplier : section.suppliers) departures[supplier] = 1;
+  for (int round = 0; round < kMaxFlowRoundCount && !departures.empty();
+       ++round) {
+    FlowMap arrivals;
+    for (const auto& [index, flow] : departures) {
+      const Links& outputs = objects[index].outputs;
+      for (std::size_t output = 0; output < outputs.size(); ++output) {
+        const ObjectIndex peer = outputs[output].peer;
+        if (flows.contains(peer) || objects[peer].is_in_side_branch)
+          arrivals[peer] += flow * compute_output_share(objects[index], output);
+      }
+    }
+    for (const auto& [index, flow] : arrivals) {
+      if (flows.contains(index)) flows[index] += flow;
+    }
+    arrivals.erase(section.members[0].object);
+    std::erase_if(arrivals, [](const auto& x) { return x.second < 1e-4; });
+    departures = std::move(arrivals);
+  }
+  return flows;
+}
+
 SectionModel simulate_section(const Step& step, const LineRecord& record) {
   const ObjectDefinitions& objects = step.get_plant().objects;
   const ReaderSection section = collect_reader_section(step);
@@ -198,6 +195,8 @@ SectionModel simulate_section(const Step& step, const LineRecord& record) {
       if (object.parameters.rework_rate + object.parameters.scrap_rate > 0)
         pace.max_interval = std::max(pace.max_interval, 2 * pace.mean_interval);
       member.flow_share = is_limit ? std::min(line.job_share, 1.0) : 0;
+      // No failure of a lane is left out as a stop, so only its cost matters.
+      if (member.flow_share < 1) member.slack_time += member.idle_time;
       model.line.members.push_back(member);
     }
   }

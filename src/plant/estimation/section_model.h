@@ -4,6 +4,7 @@
 // their slowest line sets the intervals between sightings, as a counter's line
 // does for its counts. See journal/reader-estimates.md.
 
+#include <map>
 #include <vector>
 
 #include "plant/estimation/line_model.h"
@@ -26,6 +27,12 @@ struct ReaderSection {
 // Whether this object's sightings are the only evidence of its section's pace.
 bool surveys_section(const Step& step);
 ReaderSection collect_reader_section(const Step& step);
+
+using FlowMap = std::map<ObjectIndex, double>;
+
+// Returns the jobs of each member for one part from each supplier.
+FlowMap compute_section_flows(const ObjectDefinitions& objects,
+                              const ReaderSection& section);
 
 struct SectionModel {
   // Its pace is that of the slowest lines, or 0 if the model cannot tell it.

@@ -57,6 +57,29 @@ TEST(ReaderSectionTest, StarvedSectionHasNoEstimate) {
   EXPECT_EQ(twin.get_state("a")["estimates"]["cycle_time"], nullptr);
 }
 
+// The source pauses after every 20th body, and the oven takes `dwell_time`.
+// With a `queue_time`, `exit` lets no gap through.
+Json estimate_dwell_time(Duration dwell_time, Duration queue_time) {
+  TestPlant twin(add_readers(kLanes, {"in", "exit"}));
+  for (int body = 1; body < 600; ++body) {
+    const std::string id = fmt::format("VIN{}", body);
+    const Duration time = (body + body / 20 * 5) * 80 * kSecond;
+    twin.add_reading(time, "in.body_id", id);
+    twin.add_reading(
+        dwell_time + 2 * kMinute +
+            (queue_time > 0 ? queue_time + body * 100 * kSecond : time),
+        "exit.body_id", id);
+  }
+  return twin.run_until(16 * kHour)
+      .get_state("oven")["estimates"]["dwell_time"]["estimated"];
+}
+
+TEST(ReaderSectionTest, BodiesBehindAGapGiveTheDwellTime) {
+  EXPECT_EQ(estimate_dwell_time(11 * kMinute, 0), "11m");
+  EXPECT_EQ(estimate_dwell_time(9 * kMinute, 0), "9m");
+  EXPECT_EQ(estimate_dwell_time(10 * kMinute, kMinute), nullptr);
+}
+
 // The model expects 2% of repaints, and 20% of the inspections fail. So the
 // part that the twin sends to repair for a body is often repainted itself.
 TEST(ReaderSectionTest, OvertakenBodiesGiveTheRepaints) {

@@ -130,6 +130,8 @@ void dispatch_message(Step& step, const Event& event, const Message& message) {
     case MessageKind::kLineStatus:
     case MessageKind::kNeighborStatus:
     case MessageKind::kNeighborDownShare:
+    case MessageKind::kTransitSurvey:
+    case MessageKind::kCommonFactors:
       return handle_estimation_message(step, event);
     case MessageKind::kPlannedStop:
       return handle_planned_stop_message(step, event);

@@ -140,6 +140,10 @@ enum class MessageKind : std::uint8_t {
   // The reply of a closed gate.
   kFlowGateReply,
   kNeighborDownShare,
+  // See plant/estimation/gap_leaders.h.
+  kTransitSurvey,
+  // See plant/estimation/common_factors.h.
+  kCommonFactors,
   // See plant/inventory/inventory_records.h.
   kInventory = 100,
   // See plant/orders/due_orders.h.

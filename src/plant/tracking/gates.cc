@@ -5,6 +5,7 @@
 
 #include "kernel/queued_sequence.h"
 #include "plant/definition/sensor_values.h"
+#include "plant/estimation/gap_leaders.h"
 #include "plant/estimation/observations.h"
 #include "plant/flow/jobs.h"
 #include "plant/kpi/observed_time.h"
@@ -371,6 +372,7 @@ bool apply_sighting(Step& step, const SensorDefinition& sensor,
   if (!id || (id == kFailedReadId && is_first) || !add_sighting(step, *id))
     return false;
   revoke_unread_job(step, *id);
+  observe_gap(step, *id);
   if (is_first) {
     const Duration clock = step.get_core().work_clock;
     step.upsert_record<OutageRecord>(kReaderGate).first_clock = clock;

@@ -24,6 +24,10 @@ constexpr std::uint32_t kProbeInterval = 8;
 constexpr std::uint32_t kStandingProbeCount = 4;
 // As many parts may wait because the model is early.
 constexpr std::uint32_t kQueueTolerance = 1;
+// A stop must cost this many jobs to show in the queue.
+constexpr float kMinLostCount = 3;
+// One gap in the arrivals may coincide with a failure.
+constexpr std::uint32_t kMinStarvedCount = 2;
 // These three bound the messages of a probe.
 constexpr std::uint8_t kMaxCounterCount = 3;
 constexpr std::uint8_t kMaxHopCount = 128;
@@ -216,6 +220,23 @@ void hold_parts(Step& step, std::uint32_t count) {
   for (; count > 0; --count) skip_count(step);
 }
 
+// Parts queue during a line's own stop. If they do not, a gap in their arrivals
+// has caused it, which no real queue would let through.
+bool detect_starvation(const ProbeReplies& replies, CounterPaceRecord& pace) {
+  const float lost_count = std::exchange(pace.probed_lost_count,
+                                         std::exchange(pace.lost_count, 0.0F));
+  const std::uint32_t former_count =
+      std::exchange(pace.waiting_count, replies.waiting_count);
+  const float growth = static_cast<float>(replies.waiting_count) -
+                       static_cast<float>(former_count);
+  if (std::min(former_count, replies.waiting_count) <= kQueueTolerance) {
+    pace.starved_count = 0;
+  } else if (lost_count >= kMinLostCount) {
+    pace.starved_count = growth < lost_count / 3 ? pace.starved_count + 1 : 0;
+  }
+  return pace.starved_count >= kMinStarvedCount;
+}
+
 // Returns how many waiting parts are really before the previous counters.
 std::uint32_t detect_misplaced_queue(const ProbeReplies& replies,
                                      CounterPaceRecord& pace) {
@@ -256,6 +277,7 @@ bool observe_count_interval(Step& step, const CountInterval& interval) {
   };
   add_sample(pace.total_ratio,
              std::min(++pace.interval_count, kAveragedStopCount));
+  if (interval.is_within_travel) pace.lost_count += interval.ratio - 1;
   if (!interval.is_stop) {
     add_sample(pace.interval_ratio, kAveragedCount);
     if (interval.is_unconstrained)
@@ -264,11 +286,13 @@ bool observe_count_interval(Step& step, const CountInterval& interval) {
   if (pace.interval_count % kProbeInterval != 0) return false;
   ProbeReplies replies = std::exchange(pace.replies, {});
   const std::int64_t guessed_count = count_guessed_parts(step, replies);
+  if (detect_starvation(replies, pace)) replies.upstream_share = 1;
   if (guessed_count <= 0) replies.upstream_share = 0;
   if (const std::int64_t count = std::min<std::int64_t>(
           detect_misplaced_queue(replies, pace), guessed_count);
       count > 0) {
     if (replies.has_sampled_rework == 0) pace.net_held_count -= count;
+    pace.starved_count = 0;
     request_hold(step, static_cast<std::uint32_t>(count));
     return true;
   }

@@ -3,7 +3,8 @@
 // A saturated line runs at its modeled pace all the time, and so sets the flow.
 // Another line that only keeps up with that flow is starved or blocked,
 // whatever the twin's guessed contents say. Its intervals give no estimates,
-// and a queue that stands before it is really before the saturated line. See
+// and a queue that stands before it is really before the saturated line. So is
+// a queue that does not grow while its line stops. See
 // journal/saturated-lines.md.
 
 #include "plant/state/step.h"
@@ -17,6 +18,9 @@ struct CountInterval {
   bool is_stop = false;
   // Whether the twin's line had supply and space.
   bool is_unconstrained = false;
+  // Whether it is a stop that the arrivals cannot have reacted to, because the
+  // parts travel for longer.
+  bool is_within_travel = false;
 };
 
 // The sums of the replies to a counter's probe.
@@ -49,6 +53,14 @@ struct CounterPaceRecord {
   // The parts that have been moved into this section, minus those moved out.
   std::int64_t net_held_count = 0;
   ProbeReplies replies;
+  // The jobs that stops with `is_within_travel` have cost since the last probe,
+  // and between the two before it.
+  float lost_count = 0;
+  float probed_lost_count = 0;
+  // Of the last replies.
+  std::uint32_t waiting_count = 0;
+  // The last of those stops that have not lengthened the queue.
+  std::uint32_t starved_count = 0;
 };
 
 // Returns the parts that could leave this store. One in a line has none.

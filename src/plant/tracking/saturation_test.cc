@@ -51,6 +51,40 @@ TEST(SaturationTest, GrowingQueueStaysAndItsLineIsEstimated) {
   EXPECT_EQ(find_cycle_estimate(*twin), "1m15s");
 }
 
+// The reader on `seal` adopts 15 bodies that really wait before `load`. Both
+// lines are 20% slower than modeled, and each gap of `load` reaches `seal`.
+TEST(SaturationTest, QueueThatDoesNotGrowInAStopMovesUpstream) {
+  TestPlant twin(format_series(
+      {create_buffer("bank", 40),
+       create_station("load", 50 * kSecond),
+       {{"name", "belt"},
+        {"type", "conveyor"},
+        {"capacity", 80},
+        {"travel_time", "30m"}},
+       create_station("seal", 50 * kSecond)},
+      {create_sensor("in", "body_id"), create_sensor("load", "counter"),
+       create_sensor("seal", "body_id"), create_sensor("seal", "counter")}));
+  const auto get_load_time = [](int body) {
+    return (body + (body + 100) / 50 * 6 - 60) * kMinute;
+  };
+  for (int body = 0; body < 1300; ++body) {
+    const auto add_reading = [&](Duration time, const char* sensor,
+                                 const auto& value) {
+      if (time > 0) twin.add_reading(time, sensor, value);
+    };
+    const std::string id = fmt::format("VIN{}", body);
+    const Duration time = get_load_time(body);
+    add_reading(get_load_time(body - 15) + kSecond, "in.body_id", id);
+    add_reading(time, "load.counter", body);
+    add_reading(time + 30 * kMinute, "seal.body_id", id);
+    add_reading(time + 30 * kMinute + 50 * kSecond, "seal.counter", body);
+  }
+  // Of the last 30 minutes, 6 were a gap.
+  twin.run_until(get_load_time(1210) + 30 * kSecond);
+  EXPECT_NEAR(twin.count_held("belt"), 24, 2);
+  EXPECT_NEAR(twin.count_held("bank"), 14, 3);
+}
+
 // `seal` adopts a part at the start, and then stops until 30 parts wait. Its
 // line's sampled job times often make the next part late.
 TEST(SaturationTest, LateLineAdoptsNoPartsWhileAQueueWaits) {
@@ -65,8 +99,7 @@ TEST(SaturationTest, LateLineAdoptsNoPartsWhileAQueueWaits) {
     twin.add_reading((job + (job < 300 ? 0 : 30)) * kMinute + kSecond,
                      "seal.counter", job);
   }
-  const auto queue_length = twin.run_until(kShift).count_held("store");
-  EXPECT_NEAR(twin.run_until(23 * kHour).count_held("store"), queue_length, 2);
+  EXPECT_NEAR(twin.run_until(23 * kHour).count_held("store"), 31, 3);
 }
 
 }  // namespace
