@@ -129,6 +129,8 @@ describes the code of its time. The [docs](../docs) describe the present.
 - [Readers after outages and bad reads](reader-sequences.md)
 - [Errors of content that accumulate](content-drift.md)
 - [Estimates and repaints from readers](reader-estimates.md)
+- [Travel times from the bodies behind a gap](gap-leaders.md)
+- [Common factors for lines without estimates](common-factors.md)
 - [Saturated lines, and queues on the wrong side of them](saturated-lines.md)
 - [The output of a sink with a reader](sink-reader.md)
 - [PLC restarts, outages and clock offsets](plc-faults.md)

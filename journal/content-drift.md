@@ -52,3 +52,30 @@ readers, a stopped line's mismatch is only reported.
 - With a reader in only one lane and no level, the bank still held 26 to 31 bodies.
 - A sink's reader is over 3 jobs off in 12 of the random plants, in both directions. In some of them gates
   count every arriving part, so the layout does not tell a lost read from a surplus.
+
+## Contents after the backtest
+
+The mean content error of days 2 to 15 in percent, with readers and counters, for paint-shop-1 (seed 1000), -5 and -6 (seed 7000):
+
+| Step | Error | Bias, % |
+|---|---|---|
+| Before | 30, 34, 13 | 1.21, 1.08, 3.33 |
+| A repaint is requested again | 15, 17, 5 | 0.35, -0.05, -0.20 |
+| Pushes respect `reserve_exit`, and take back skipped counts | 1.5, 6, 4 | 0.44, -0.12, 0.76 |
+
+**The part that goes to repair for an overtaken body can be repainted itself.** It is then never sighted, and the body stayed before the reader until it was withdrawn, or with
+readers alone shipped unread. That lost the square of the rework rate: the estimate was 9.2% for 11%, and one plant shipped 100 jobs too many. The next reader adopted each such body behind the
+counted lanes, which kept moving the queue there. The reader now repeats the request, and learns of lost reads from the previous reader.
+
+**The twin's ovens held too much.** Pushes ignored the exit reservation, so 27 bodies fitted where the plant has 14, and overflows never located the queue.
+
+**Adoptions were a ratchet.** With counters alone, `skid-loading` adopted 33 parts in 15 days while others waited in the store before it, whenever its sampled jobs were late.
+It now adopts none then. That ratchet had by chance filled a store that really is full, in car-repaint: the error with counters rose from 7 to 14%, and stays constant.
+
+**A queue that does not grow during a stop is not there.** Without the ratchet, 17 adopted bodies stayed before `sanding` in car-repaint with readers and counters, and its `mtbf` was a tenth
+of the modeled one. No line before it is saturated, because the skids set the flow. With this evidence the error fell from 12.7 to 7.8%.
+
+**Failed.** With counters alone, the store in a repaint loop still adopts parts that the model has failed to send to repair. Pulls without a time limit in the repair branch changed the error from 15.8 to 15.0% in one plant,
+and from 12.8 to 14.8% in another.
+
+**Not built.** Filling a section whose line seems blocked would remove most of the error with counters alone. A line that is slower than its model gives the same counts, and nothing would withdraw the parts again.

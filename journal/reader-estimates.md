@@ -40,6 +40,8 @@ Some repainted bodies are still withdrawn before they reach the loop, which prob
 
 ## Not solved
 
+Later changes addressed [the first](common-factors.md) and [the second](content-drift.md#contents-after-the-backtest) of these.
+
 - The car plant stays 2.6% too high with readers, and 2.3% with counters. Its booths are estimated 1 to 2% slower than modeled, where counters find 3%. That was not traced.
 - In paint-shop-1 with readers and counters, about 18 bodies stay behind the counted lanes, and `primer` is estimated 9% slow.
 - Replications do not draw the parameters or the contents from their uncertainty.

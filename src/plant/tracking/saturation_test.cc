@@ -85,21 +85,25 @@ TEST(SaturationTest, QueueThatDoesNotGrowInAStopMovesUpstream) {
   EXPECT_NEAR(twin.count_held("bank"), 14, 3);
 }
 
-// `seal` adopts a part at the start, and then stops until 30 parts wait. Its
+// `seal` adopts parts at the start, and then stops for 30 minutes. Its
 // line's sampled job times often make the next part late.
 TEST(SaturationTest, LateLineAdoptsNoPartsWhileAQueueWaits) {
   Json clean = create_station("clean", kMinute);
-  clean["cycle_time"] = "uniform 10s 100s";
+  clean["cycle_time"] = "uniform 10s 130s";
   TestPlant twin(format_series(
       {create_station("weld", kMinute), create_buffer("store", 100), clean,
        create_station("seal", kMinute)},
       {create_sensor("weld", "counter"), create_sensor("seal", "counter")}));
-  add_counter_samples(twin, "weld.counter", {kMinute, kMinute}, kDay);
+  add_counter_samples(
+      twin, "weld.counter",
+      {.cycle_time = kMinute, .period = kMinute, .delay = 5 * kMinute}, kDay);
   for (int job = 0; job < 1400; ++job) {
     twin.add_reading((job + (job < 300 ? 0 : 30)) * kMinute + kSecond,
                      "seal.counter", job);
   }
-  EXPECT_NEAR(twin.run_until(23 * kHour).count_held("store"), 31, 3);
+  const auto queue_length = twin.run_until(6 * kHour).count_held("store");
+  EXPECT_LT(queue_length, 80);
+  EXPECT_NEAR(twin.run_until(23 * kHour).count_held("store"), queue_length, 2);
 }
 
 }  // namespace
