@@ -52,12 +52,12 @@ void compute_median_factor(const StateView& state, float LineFactors::*factor,
 
 void collect_line_factors(Step& step, ObjectIndex line,
                           const LineFactors& factors) {
-  const StateView state = step.get_view();
-  if (const auto* record = state.find_record<ReportedFactorsRecord>(line))
+  if (const auto* record =
+          step.get_view().find_record<ReportedFactorsRecord>(line))
     step.erase_record(record);
   if (factors.job_count > 0 || factors.failure_count > 0) {
-    if (state.count_records<ReportedFactorsRecord>() == kMaxLineCount)
-      step.erase_record(state.find_record<ReportedFactorsRecord>());
+    if (step.get_view().count_records<ReportedFactorsRecord>() == kMaxLineCount)
+      step.erase_record(step.get_view().find_record<ReportedFactorsRecord>());
     step.append_record(ReportedFactorsRecord{factors}, line);
   }
   CommonFactorsMessage reply = {.is_reply = true};

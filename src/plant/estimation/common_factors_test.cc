@@ -43,6 +43,11 @@ TEST(CommonFactorsTest, StarvedLineGetsTheMedianOfAtLeastThreeLines) {
   EXPECT_EQ(find_starved_estimate(*create_twin({53, 53})), nullptr);
 }
 
+TEST(CommonFactorsTest, CollectorKeepsOnlyTheLatestLines) {
+  EXPECT_EQ(find_starved_estimate(*create_twin(std::vector(70, 53)), kDay),
+            "53s");
+}
+
 TEST(CommonFactorsTest, LineIsNeverSlowerThanItsCounts) {
   EXPECT_EQ(find_starved_estimate(*create_twin({60, 60, 60}, 55)), "55s");
 }
