@@ -56,8 +56,11 @@ void collect_line_factors(Step& step, ObjectIndex line,
           step.get_view().find_record<ReportedFactorsRecord>(line))
     step.erase_record(record);
   if (factors.job_count > 0 || factors.failure_count > 0) {
-    if (step.get_view().count_records<ReportedFactorsRecord>() == kMaxLineCount)
-      step.erase_record(step.get_view().find_record<ReportedFactorsRecord>());
+    if (step.get_view().count_records<ReportedFactorsRecord>() ==
+        kMaxLineCount) {
+      step.erase_record(step.get_view().search_records<ReportedFactorsRecord>(
+          [](ObjectIndex, const auto&) { return true; }));
+    }
     step.append_record(ReportedFactorsRecord{factors}, line);
   }
   CommonFactorsMessage reply = {.is_reply = true};

@@ -125,9 +125,17 @@ def test_backtest_of_a_plant_with_a_repaint_loop_meets_the_targets(sensors):
     assert forecast_accuracy.compute_coverage(runs) >= 53
 
 
-def test_queue_stays_before_counted_lanes():
+# Known issue: Without levels, a queue can lie on the wrong side of counted lanes.
+@pytest.mark.parametrize(
+    "seed",
+    [
+        1000,
+        pytest.param(9000, marks=pytest.mark.xfail(raises=AssertionError, strict=True)),
+    ],
+)
+def test_queue_stays_before_counted_lanes(seed):
     sensors = "readers+line-counters"
     arguments = ["--replications=1", "--shifts=4", "--sensors", sensors]
     options = forecast_accuracy.create_parser().parse_args(arguments)
-    run = forecast_accuracy.run_backtest(options, "paint-shop-1", 1000)[sensors]
+    run = forecast_accuracy.run_backtest(options, "paint-shop-1", seed)[sensors]
     assert run.content_errors[-1] <= 10
