@@ -78,4 +78,7 @@ of the modeled one. No line before it is saturated, because the skids set the fl
 **Failed.** With counters alone, the store in a repaint loop still adopts parts that the model has failed to send to repair. Pulls without a time limit in the repair branch changed the error from 15.8 to 15.0% in one plant,
 and from 12.8 to 14.8% in another.
 
+**Not solved.** In paint-shop-1 with readers and counters and seed 9000, the error rises from 5 to 28% by day 3. `booth-c` overflows and skips 18 counts, while the other lanes run empty.
+The twin's merge probably takes equal turns where the plant's serves the oldest body. Only the full lane could take those counts back.
+
 **Not built.** Filling a section whose line seems blocked would remove most of the error with counters alone. A line that is slower than its model gives the same counts, and nothing would withdraw the parts again.
