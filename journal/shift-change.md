@@ -54,6 +54,11 @@ A run is *short* if it changes at most 20 objects, or if its scenario's differen
 
 **Not built.** An area stop's first interval takes one run, 12 to 18 s. Time Warp for its first two replications would about halve that, and add 10% to the work of a shift change.
 
+## One what-if
+
+Side by side on 80 machines, five single runs on a new cluster took 2.1 to 3.1 s with 977c8e04, and 1.8 to 2.0 s with 7ffd00f. They had 45 to 49 workers instead of 56 to 60, and all threads ran for 164 s instead of 121.
+The eight warm baselines were being recorded meanwhile, so the calibration had measured only 45 nodes, and the runs avoided the others. We take that for the price of warm baselines, but did not measure without them.
+
 ## The planners' p95
 
 The main job's p95 was 8 to 14 s against 2.7 to 12.4 s for 7ffd00f. It is the worst of 14 requests on a new cluster. With slower nodes, recorded stalls and requests from the fourth second on, the model gave both
