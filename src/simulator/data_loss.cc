@@ -53,12 +53,14 @@ std::map<NodeIndex, DiskContents> choose_disks(SimulatedCluster& cluster) {
 
 DataLoss begin_data_loss(SimulatedCluster& cluster) {
   const std::map<NodeIndex, DiskContents> disks = choose_disks(cluster);
+  // A power loss completes some pending deletions, which the copy checker must
+  // compare with the disks before their replacement.
+  for (const auto& [node, contents] : disks)
+    cluster.get_machine(node).begin_outage(Machine::StopMode::kPowerLoss);
   for (const auto& [node, contents] : disks) {
     cluster.get_environment().write_trace(
         TraceLevel::kFaults, "replacing the disk of node {}", node);
-    Machine& machine = cluster.get_machine(node);
-    machine.begin_outage(Machine::StopMode::kPowerLoss);
-    machine.get_disk().durable_contents = contents;
+    cluster.get_machine(node).get_disk().durable_contents = contents;
   }
   const bool loses_quorum =
       cluster.get_parameters().profile != Profile::kLostLp ||
