@@ -139,3 +139,23 @@ def test_queue_stays_before_counted_lanes(seed):
     options = forecast_accuracy.create_parser().parse_args(arguments)
     run = forecast_accuracy.run_backtest(options, "paint-shop-1", seed)[sensors]
     assert run.content_errors[-1] <= 10
+
+
+# Known issue: Readers alone give no failure rates.
+@pytest.mark.xfail(raises=AssertionError, strict=True)
+def test_readers_remove_the_bias_of_frequent_failures():
+    arguments = ["--replications=3", "--shifts=8", "--sensors", "readers"]
+    arguments += ["--time-factor=1", "--failure-factor=10"]
+    options = forecast_accuracy.create_parser().parse_args(arguments)
+    run = forecast_accuracy.run_backtest(options, "counted-line", 1)["readers"]
+    assert forecast_accuracy.compute_bias([run]) <= forecast_accuracy.MAX_BIAS
+
+
+# Known issue: With counters alone, the store in a repaint loop can gain parts.
+@pytest.mark.xfail(raises=AssertionError, strict=True)
+def test_counters_keep_the_content_of_a_repaint_loop():
+    arguments = ["--replications=1", "--shifts=28", "--sensors", "line-counters"]
+    options = forecast_accuracy.create_parser().parse_args(arguments)
+    (run,) = forecast_accuracy.run_backtest(options, "paint-shop-2", 1000).values()
+    growth = run.content_errors[-1] - run.content_errors[1]
+    assert growth <= forecast_accuracy.MAX_CONTENT_ERROR_GROWTH
