@@ -49,6 +49,21 @@ without talking to each other, as a hash of the old genesis, T, the settings, th
 node count and a label. Nodes that were restored with different options by mistake
 then do not form a cluster.
 
+## Packs
+
+A week of the car plant had 20,191 files for 44 MB, and the backup spent its time on their syncs.
+
+| Option | Result |
+|---|---|
+| One file for 128 indexes, always | Up to 220 MB for 64 LPs of the reference plant, which each run would write again |
+| Omit files whose entries are all empty | A lost file could no longer be noticed without reading its predecessors. |
+| Pack only complete ranges | No file is written again, but the newest range has up to 128 files, and the week over 200. |
+| A pack while the range is small, and single files from then on | Built: 164 files |
+
+Single files take precedence, because a copy of the directory that deletes nothing keeps a pack that has been split. A lost pack can come back with only the new history of
+the next run, and then exists, so that run also reads the pack in which it began. The steps between two manifests grow by a factor of four, up to 5,120 segments.
+With packs alone the week took 4.7 s at a load average of 80, and with those steps 1.4 to 2.0 s at 115.
+
 ## A trap
 
 The newest files of a backup are replaced as their segments grow. A copy of the

@@ -31,9 +31,20 @@ A week of live segments was not measured. It is 20,160 reads of 30 s each.
 A trend aggregates the windows of an export on the node that got the request. Aggregating on the replicas would
 send less, but a floating-point sum would then depend on how each replica has stored its history.
 
-The search for a departed body without a departure record bisects for its exit. In the last minute it now reads only
-the body's LP, confirms the exit with one read of the whole plant, and repeats that minute with a further LP if the body
-had only moved. Four traces in a plant of 6,000 objects took 3.5, 2.6, 2.7 and 4.1 s before, and 1.0, 1.0, 2.0 and 2.3 s after.
+## A departed body
+
+Without a departure record, the search bisected for the exit with reads of the whole plant. Reading only the body's LPs in the last minute lowered four traces in a plant of
+6,000 objects from 3.5, 2.6, 2.7 and 4.1 s to 1.0, 1.0, 2.0 and 2.3 s. Reading all LPs downstream of the body gains nothing, because a source reaches 255 of 400.
+
+It now follows the body from its entry in doubling steps, and reads only the six LPs that are nearest downstream of its last location. One read of the whole plant confirms the exit,
+or finds a body that has jumped. Eight traces in 8 h of the reference plant's spans took 2.5 to 6.1 s before and 0.7 to 1.9 s after, at a load average of 90.
+`last_seen` depends on the probed times, so times of earlier model versions keep the plain bisection.
+
+## Exports
+
+The scan inserted each decoded reading into a set, which hashed it. It now passes the decoded array. The root sorts a window by buckets of time, and writes each line into one buffer.
+The text of a time is computed from that of its hour; a sensor at 1 Hz had missed the cached second for each reading. Together they lowered the nodes' CPU time for one
+sensor's week from 0.57 and 0.54 s to 0.28 and 0.28 s, in alternating runs. They were not timed separately.
 
 ## Compressed exports
 
@@ -69,11 +80,25 @@ Four minutes of the reference load took 10.5 and 11.3 s of the client's CPU time
 Eight parts of 30 s were slower than one thread, 14.5 and 15.1 s against 11.5 and 9.5 s at a load average of 200: the eight
 snapshots cost the nodes more than the export. So a part has at least two minutes.
 
+## Under load
+
+Three sets of `bench/history_reads.py` at 3b3ee4d, as medians in seconds. A node gives queries less time when its own ticks are late, so they suffer more than the peers.
+
+| Load average at the end | One sensor's week | VictoriaMetrics | 1,008 means | Statuses | KPIs | Trace | Backup |
+|---|---|---|---|---|---|---|---|
+| 114 | 1.54 | 0.90 | 0.41 | 0.58 | 1.18 | 2.85 | 1.6 |
+| 105 | 0.75 | 0.88 | 0.23 | 0.49 | 0.82 | 1.14 | 2.8 |
+| 85 | 0.59 | 0.60 | 0.14 | 0.036 | 0.32 | 0.46 | 1.4 |
+
+Commit c3a0954 had measured 0.16 s for the KPIs and 0.32 s for the trace, on a less busy server. Alternating on the same disks, 3ad84b9 and 3b3ee4d took 0.26 and 0.16 s against 0.19 and 0.15 s
+for the KPIs, and 1.4 to 3.1 s against 0.4 to 2.0 s for the trace.
+
 ## What is still slow
 
-| Read | Cause | What would remove it |
+| Read | Profile and limit | What would remove it |
 |---|---|---|
-| KPIs of the reference plant in 48 steps | 19,600 restores of an LP. One pass for all steps would decode the whole shift, which costs as much. | KPI totals that are stored with history |
-| A departed body without a departure record | About twelve whole-plant reads. Reading only the LPs downstream of the body gains nothing, because a source reaches 255 of 400. | An index of exits |
-| A backup's files | One for each 30 s and 64 LPs, even if all its entries are empty. Concurrent writes and longer steps only share their syncs. | Files of whole blocks, which is a new layout |
-| Line protocol | The profile is flat: name lookups 14%, the context monitor 8%, tokens 7%. Scanning tokens in bulk and omitting one lookup and two copies changed the decoder from 1.9 to between 1.6 and 1.9 µs a line, which is within the noise. | A cache of series, which must follow claims, revisions and the tag map |
+| KPIs of the reference plant in 48 steps | 19,600 [restores](compaction.md#the-cost) of 0.6 ms. The target allows 0.05 ms on each of five threads, and decompressing the checkpoint alone takes 0.065. One pass for all steps would decode 133 million entries; that halves the work in spans, and doubles it in blocks. | KPI totals that are stored with history. They would serve only steps at whole minutes, and tie compaction to the model. |
+| A departed body's trace | 0.55 s of CPU time. Each of its 100 locations is a restore of one LP, after the previous one, and the confirmation restores all. | An index of exits, and one scan for all locations in an LP |
+| An export of the whole plant | A window of 500,000 readings has about 12 s, and a frame of an LP about a minute. So each frame is read and partly decoded several times. One node with a tenth of the plant, whose windows are ten times as long, needs 0.45 µs a reading. | Windows that stay packed until they are sent, or more memory for each export |
+| 1,008 means | 0.19 µs for each of 604,800 readings, with no function above 11%: they are decoded, encoded, sent and decoded again. The target allows 0.013 µs, less than decoding them once. | Aggregates that are stored with each frame |
+| `verify` | The client needs 0.9 µs a reading, of which 60% waits for the state and the sensor's definition in the handler and the engine. Further threads wait for the export, which one thread of one node formats. | Fetching the parts from different nodes |

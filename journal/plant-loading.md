@@ -24,3 +24,6 @@ so compact records are the next step.
 On-Demand skips a value without checking it, and took `"unit": ...` between two entries for a wrong entry, not for a
 syntax error. We found that by comparing old and new messages for 1,000 mutated files. A file with errors is now
 checked whole, and the messages differ only where the old parser had called a syntax error too deep.
+
+An `ObjectDefinition` has 768 bytes, which are 576 MB of the 0.93 GB. Moving its rarely used vectors and its `Section` behind one pointer would save about 300 bytes, and leave 0.7 GB.
+The target of 0.4 GB also needs shared `Parameters` and smaller sensors. That adds a dependent load to each hand-off, which reads two cache lines today. Neither was built.
