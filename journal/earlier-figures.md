@@ -389,3 +389,33 @@ A semicolon separates runs. The figures precede the current [scheduling](replica
 bench/single_run.py --workers 0 36 64    # the first three rows; 0 42 for the coupled plant
 bench/what_if.py --cases replicated replicated shift-change --repeats 5
 ```
+
+## The main job, ingest and what-ifs before takeovers
+
+Commit 2d9dde0c and release 7ffd00f took turns, three runs each, on 80 machines with 20 planners. Each run had a new cluster, and a client read `GET /v1/commit` every 10 ms.
+The median machine lost 2 to 6% of its time to its host, the worst 30 to 56%, and the client up to 22%. Each pair of rows has its own set.
+
+| Injected | Build | Lag p50, ms | Lag p99, ms | Highest lag, ms | Refused | What-if wait p50, s | p95, s |
+|---|---|---|---|---|---|---|---|
+| [Stalls and churn](../docs/performance.md#noisy-machines-and-churn); runs of 100 s | 2d9dde0c | 190 (180-195) | 500 (475-607) | 850; 3,177; 1,003 | 0.14% | 6.8 (5.0-8.3) | 21 (11-25) |
+| | 7ffd00f | 278 (246-288) | 1,582 (1,517-1,645) | 1,965; 2,109; 2,145 | 0.07% | 5.7 (4.0-6.4) | 18 (14-19) |
+| Nothing; runs of 40 s | 2d9dde0c | 175 (171-176) | 339 (283-467) | 440; 364; 784 | 0.15% | 3.0 (2.9-4.1) | 10 (8-14) |
+| | 7ffd00f | 174 (173-176) | 379 (300-393) | 374; 637; 592 | 0.11% | 2.7 (1.8-3.6) | 3.0 (2.7-12.4) |
+
+| Machines | Plant; readings/s | Build | Runs | Lag p50, ms | Lag p99, ms | A node's share of its core |
+|---|---|---|---|---|---|---|
+| 5 | Reference; 300,000 | 2d9dde0c | Three of 40 s | 2,172 (455-2,841) | 3,684 (1,039-5,908) | 53 to 56% |
+| 5 | The same, alternately | 7ffd00f | Three of 40 s | 221 (207-231) | 450 (261-586) | 41 to 42% |
+
+Commit 23498030, on the two sets of 80 machines of those runs, under the feed and without injected faults. Times are from the request to the result, for an 8 h horizon
+of the reference plant. In a *shift change*, 20 planners each ask for 30 paired replications within 30 s. Each case ran once, on a new cluster, and **misses its target**.
+
+| Case | Median | Worst | Target |
+|---|---|---|---|
+| One what-if, five times | 4.1 s | 5.1 s | 1.5 s |
+| Shift change: first interval | 9.3 s | 44 s | 5 s |
+| The same with [`precision`](../docs/what-if.md#precision), until it is within 3 jobs | 23 s | 114 s | 12 s |
+| The same without, for all 30 pairs | 98 s | 142 s | 20 s |
+
+The last row's runs took 3,690 s of CPU time, and were preempted or paused for another 3,500 s. The lag p99 was 354 ms during it, and 317 ms before.
+Release 7ffd00f was not run on these sets. On quieter ones, [earlier builds](#what-ifs-before-settling) took 38 to 41 s for that row, and 121 s on the coupled plant.

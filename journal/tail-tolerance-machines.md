@@ -116,12 +116,11 @@ The profile is flat, and follows the bytes: four copies are sent instead of two.
 
 **Question.** In virtual time, a takeover lowers the p99 of 80 nodes from 324 to 275 ms. The model has been wrong about short timeouts before, because an epoch on machines takes several times as long. Which `takeover_timeout` is best there?
 
-Two sets ran a9ac823f for 70 s with each value, with stalls, churn and 20 planners. The median machine lost 4 to 6% of its time, and the worst 34 to 54%. Every run passed `verify`.
+[The results](takeover.md#on-machines) are from two sets, whose median machine lost 4 to 6% of its time, and the worst 34 to 54%. Every run passed `verify`.
 
-| `takeover_timeout` | Lag p50/p95/p99 of each set, ms | Epochs |
-|---|---|---|
-| Off | 193/327/451; 191/396/556 | 35; 39 |
-| 150 ms | 202/384/532; 188/354/522 | 50; 49 |
-| 50 ms | 201/431/635; 194/442/654 | 104; 111 |
+A fixed short timeout is worse again, and a takeover alone gains nothing measurable there. **Question:** is a timeout that follows the measured recovery at least as good as none? The same set also runs the release's final comparisons.
 
-So a fixed short timeout is worse again, and a takeover alone gains nothing measurable there. **Question:** is a timeout that follows the measured recovery at least as good as none? The same set also runs the release's final comparisons.
+It is, within the noise. [Performance](../docs/performance.md) has the other results. These machines had older processors.
+
+- Five of them fell behind at 300,000 readings/s in all three runs, with four changes of epoch in each of the two that ended. 7ffd00f fell behind in one. The hosts took 8 to 9% of the time from the busier build, and 2 to 4% from the other.
+- Our script allowed 135 s for the single what-ifs and a shift change together, which was too little for both builds. The repetition used the time planned for `precision`, the coupled plant and the runs without faults.

@@ -62,6 +62,15 @@ It is now at least three times the median of five. With 24 nodes on an idle serv
 | Every epoch restarts all | 210; 211; 203 | 297; 293; 284 | 370; 367; 421 | 23; 23; 22 |
 | **As built** | 189; 188; 187 | 247; 240; 238 | 373; 302; 338 | 39; 34; 40 |
 
+A third set of 80 machines, which lost a median of 1% of their time, ran these in turn for 66 s. "As built" was 6f7c4868 before its rebase onto changes to what-ifs, edits and cold starts.
+
+| Design | Lag p50/p95/p99, ms | Median stall at a fault, ms | Epochs |
+|---|---|---|---|
+| Every epoch restarts all, 977c8e04 | 183/355/536; 181/352/477 | 196; 180 | 35; 41 |
+| **As built** | 189/356/478; 193/318/392; 189/338/503 | 181; 151; 184 | 46; 57; 52 |
+
+The ranges overlap, so no gain is shown on 80 machines, and no loss but 8 ms at the median. It stays the default for its gain on 24 nodes.
+
 In virtual time, four seeds of 150 s have a p99 of 269 ms as built, against 310. A recovery takes 22 ms there, so the timeout is about 66 ms.
 
 a9ac823f has the setting `takeover_timeout`, which chose between the designs. It was removed, since the timeout now adapts.
