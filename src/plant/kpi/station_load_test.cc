@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "plant/testing/random_shops.h"
@@ -77,6 +78,17 @@ TEST(StationLoadTest, OneShiftOfABalancedPlantHasItsBottleneckAsACandidate) {
   EXPECT_THAT(
       plant.measure_until(8 * kHour).plant.bottleneck_candidates,
       testing::Contains(plant.get_definition().find_object("framing-5")));
+}
+
+// Known issue: In a balanced plant, `bottleneck` can name the wrong station.
+TEST(StationLoadTest, OnlyCandidateOfAnHourIsTheStationThatGainsMost) {
+  const std::string file = RandomShops(1555).draw_file();
+  TestPlant plant(file, Mode::kForecast, /*seed=*/100);
+  const Kpis kpis = plant.run_until(kDay).measure_until(kDay + kHour).plant;
+  const bool is_right_or_uncertain =
+      kpis.bottleneck_candidates.size() > 1 ||
+      SpeedUpGains(file, 10 * kDay).has_best_station({kpis.bottleneck.value()});
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_right_or_uncertain), "");
 }
 
 TEST(StationLoadTest, BusiestStationIsNoBottleneckIfItOnlyFillsAStore) {
