@@ -361,6 +361,7 @@ void Membership::record_failure_report(NodeIndex sender,
   }
   node.report = report;
   node.report_time = now;
+  node.report_expiry_time = now + context_.get_failure_timeout();
   if (report.is_degraded()) node.degraded_time = now;
   if (report.is_degraded() && !report.is_disk_full()) node.slow_time = now;
   if (!report.suspects().empty())
@@ -562,8 +563,7 @@ void Membership::relieve_degraded_nodes() {
 
 bool Membership::is_degraded(const Node& node) const {
   return !node.is_evicted && node.report.is_degraded() &&
-         context_.get_running_time() - node.report_time <=
-             context_.get_failure_timeout();
+         context_.get_running_time() <= node.report_expiry_time;
 }
 
 std::size_t Membership::count_relieved() const {

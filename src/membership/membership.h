@@ -93,6 +93,8 @@ class Membership {
 
     pb::FailureReport report;
     Time report_time = kInfinitePast;
+    // A later increase of the failure timeout does not extend it.
+    Time report_expiry_time = kInfinitePast;
     Time degraded_since = kInfinitePast;
     Time degraded_time = kInfinitePast;
     // The same without the reports of a full disk.

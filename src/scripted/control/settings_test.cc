@@ -79,6 +79,23 @@ TEST_F(SettingsTest, AClusterWithALongFailureTimeoutStarts) {
   expect_steady_progress(0);
 }
 
+TEST_F(SettingsTest, ALongerFailureTimeoutRevivesNoReportOfDegradation) {
+  ScriptedCluster& cluster = start_cluster();
+  cluster.get_disk(3).is_full = true;
+  cluster.run_for(2 * kSecond);
+  ASSERT_EQ(list_members(0, pb::Member::RELIEVED).size(), 1);
+  cluster.get_disk(3).is_full = false;
+  cluster.run_for(20 * kSecond);
+  ASSERT_TRUE(list_members(0, pb::Member::RELIEVED).empty());
+
+  pb::SettingsChange change;
+  change.set_failure_timeout(2 * kMinute);
+  change_settings(change);
+  cluster.run_for(30 * kSecond);
+
+  EXPECT_TRUE(list_members(0, pb::Member::RELIEVED).empty());
+}
+
 TEST_F(SettingsTest, OneSourceHasItsOwnMaxHold) {
   ScriptedCluster& cluster = start_cluster();
   pb::SettingsChange change;
