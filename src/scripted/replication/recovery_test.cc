@@ -121,7 +121,7 @@ TEST_F(RecoveryTest, StatusAndDeclarationsOvertakeTheCallsThatAreRefused) {
   cluster.run_for(kMinute);
   const auto queue_refused_calls = [&cluster] {
     for (int count = 0; count < 2000; ++count) {
-      cluster.get_service(6).get_commit_point([](const auto&) {});
+      cluster.get_service(6).issue_input_time([](const auto&) {});
     }
     cluster.run_for(20 * kMillisecond);
   };
