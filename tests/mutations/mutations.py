@@ -14,6 +14,7 @@ class Mutation:
     All mutations are compiled into one program. In `replacement`, MUTANT is a
     C++ expression that is true while this mutation is selected, and ORIGINAL
     stands for `original`. Unless it is selected, a mutation must change nothing.
+    Mutations with one name are selected together.
     """
 
     name: str

@@ -39,6 +39,13 @@ MUTATIONS = [
         "context_.get_failure_timeout())); }"
         "if (!MUTANT || is_blocking) ORIGINAL }",
     ),
+    # The end of a health check enforces the same rule.
+    Mutation(
+        "evict_only_blocking_nodes",
+        "membership/membership.cc",
+        "detector_.mark_failed(silent);",
+        "if (!MUTANT) ORIGINAL",
+    ),
     Mutation(
         "let_the_tiebreaker_coordinate",
         "control/control_node.cc",
