@@ -263,7 +263,11 @@ TEST_F(ReadingWriterTest, AnOverdueRoundDoesNotDelayTheNextWatermark) {
   while (client->get_retry_count() == 0) io_context.run_one();
 
   flush_reading(2);
-  while (watermark < 2) io_context.run_one();
+  // Only a flush after the standby delay sends it, and that delay adapts.
+  while (watermark < 2) {
+    io_context.run_for(std::chrono::milliseconds(100));
+    writer->flush_readings(2);
+  }
 
   EXPECT_THAT(undelivered_times, testing::IsEmpty());
   EXPECT_EQ(decided_count, 0);
