@@ -14,8 +14,12 @@ void keep_evicted_disks(const pb::Configuration& previous,
     const pb::Member* owner = find_member(previous, member.index());
     if (member.state() == pb::Member::EVICTED && owner != nullptr &&
         owner->disk_id() != member.disk_id()) {
-      member = *owner;
-      member.set_state(pb::Member::EVICTED);
+      member.set_disk_id(owner->disk_id());
+      member.set_incarnation(owner->incarnation());
+      member.set_address(owner->address());
+      member.set_url(owner->url());
+      member.set_zone(owner->zone());
+      member.set_is_tiebreaker(owner->is_tiebreaker());
     }
   }
 }

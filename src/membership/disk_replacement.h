@@ -9,7 +9,8 @@
 // disk takes part.
 namespace twinwarp {
 
-// Gives each evicted member of `next` the disk that it has in `previous`.
+// Gives each evicted member of `next` the disk that it has in `previous`, and
+// that machine's identity. It copies no field that describes an epoch.
 void keep_evicted_disks(const pb::Configuration& previous,
                         pb::Configuration& next);
 

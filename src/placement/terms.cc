@@ -21,13 +21,19 @@ bool has_same_log(const pb::Configuration& last, const pb::Configuration& next,
          are_equal(last.lps(lp).witnesses(), next.lps(lp).witnesses());
 }
 
+// Returns 0 if `member` continues no term. A register of format 5 may have the
+// ended term of an evicted member.
+std::uint64_t get_continued_term(const pb::Member& member) {
+  return member.state() == pb::Member::ACTIVE ? member.continued_term() : 0;
+}
+
 }  // namespace
 
 std::uint64_t get_term(const pb::Configuration& configuration, NodeIndex node) {
   const pb::Member* const member = find_member(configuration, node);
-  return member != nullptr && member->continued_term() != 0
-             ? member->continued_term()
-             : configuration.epoch();
+  const std::uint64_t term =
+      member != nullptr ? get_continued_term(*member) : 0;
+  return term != 0 ? term : configuration.epoch();
 }
 
 std::uint64_t get_lp_term(const pb::Configuration& configuration, LpIndex lp) {
@@ -39,7 +45,7 @@ std::uint64_t get_lp_term(const pb::Configuration& configuration, LpIndex lp) {
 std::uint64_t get_oldest_term(const pb::Configuration& configuration) {
   std::uint64_t term = configuration.epoch();
   for (const pb::Member& member : configuration.members()) {
-    if (member.continued_term() != 0)
+    if (get_continued_term(member) != 0)
       term = std::min(term, member.continued_term());
   }
   return term;
@@ -53,7 +59,7 @@ pb::CommitPoint create_epoch_end(
   end.set_time(time);
   *end.mutable_batch_counts() = batch_counts;
   for (const pb::Member& member : configuration.members()) {
-    if (member.continued_term() == 0) continue;
+    if (get_continued_term(member) == 0) continue;
     end.mutable_continued_terms()->Resize(static_cast<int>(member.index()), 0);
     end.add_continued_terms(member.continued_term());
   }

@@ -38,8 +38,12 @@ void erase_revoked(EntryLog<Entry>& entries, Time first_time,
 
 bool Replica::is_log_current(const pb::CommitPoint& commit) const {
   const auto primary = static_cast<int>(position.primary());
+  // An epoch end of format 5 may list the ended term of an evicted primary,
+  // which has no batch in the commit point.
+  const bool has_committed_batch =
+      primary < commit.batch_counts_size() && commit.batch_counts(primary) > 0;
   return std::max(synced_epoch, continued_epoch) >= commit.epoch() ||
-         (position.batch_count() > 0 &&
+         (position.batch_count() > 0 && has_committed_batch &&
           primary < commit.continued_terms_size() &&
           commit.continued_terms(primary) == synced_epoch);
 }

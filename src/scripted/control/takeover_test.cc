@@ -129,6 +129,39 @@ TEST_F(TakeoverTest, AColdStartRecoversContinuedLogsWithoutTheirPrimaries) {
   EXPECT_EQ(count_readings(kObserver, 3), 1);
 }
 
+// The lifetimes cover each step from the start to the activation.
+TEST_F(TakeoverTest, AReplacementThatFailsAtAnyStepEndsTheTerm) {
+  for (int lifetime_ms = 1; lifetime_ms <= 20; ++lifetime_ms) {
+    SCOPED_TRACE(lifetime_ms);
+    SetUp();
+    ScriptedCluster& cluster = get_cluster();
+    send_future_event();
+    ASSERT_TRUE(is_term_continued(get_configuration(), kSender));
+    cluster.stop_nodes({kSender});
+    cluster.get_disk(kSender).image.clear();
+    cluster.start_nodes({kSender});
+    cluster.run_for(lifetime_ms * kMillisecond);
+    cluster.stop_nodes({kSender});
+    ASSERT_TRUE(cluster.run_until(10 * kSecond, [&] {
+      return !is_participant(get_configuration(), kSender);
+    }));
+    EXPECT_EQ(find_member(get_configuration(), kSender)->continued_term(), 0);
+    EXPECT_EQ(count_received_events(), 1);
+  }
+}
+
+TEST_F(TakeoverTest, TheStoredTermOfAnEvictedMemberHasEnded) {
+  pb::Configuration configuration = get_configuration();
+  for (pb::Member& member : *configuration.mutable_members()) {
+    if (member.continued_term() != 0) member.set_state(pb::Member::EVICTED);
+  }
+  ASSERT_TRUE(is_term_continued(get_configuration(), kSender));
+  EXPECT_FALSE(is_term_continued(configuration, kSender));
+  EXPECT_EQ(get_oldest_term(configuration), configuration.epoch());
+  EXPECT_THAT(create_epoch_end(configuration, 0, {}).continued_terms(),
+              ElementsAre());
+}
+
 TEST_F(TakeoverTest, AChangeOfSettingsRestartsAllPrimaries) {
   set_lateness(kSecond);
   ASSERT_TRUE(wait_for_commit(kObserver));

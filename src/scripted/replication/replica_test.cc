@@ -182,6 +182,21 @@ TEST_F(ReplicaTest, ALaggingTailThatCoversTheCommitPointNeedsItsBatches) {
   EXPECT_FALSE(fence_replica(7, 5).has_history());
 }
 
+TEST_F(ReplicaTest, LacksTheHistoryOfAListedTermWithoutACommittedBatch) {
+  commit_time_ += 1;
+  EXPECT_TRUE(append_batch(5, kStartTime + kSecond).ok());
+  pb::FenceRequest request;
+  *request.mutable_target() = create_target(7, 6);
+  request.add_lps(0);
+  pb::CommitPoint& end = *request.mutable_target()->mutable_previous();
+  end.add_continued_terms(5);
+  for (const std::uint64_t batch_count : {0, 1}) {
+    end.set_batch_counts(0, batch_count);
+    EXPECT_EQ(call_replica<pb::FenceReply>(request)->tails(0).has_history(),
+              batch_count > 0);
+  }
+}
+
 TEST_F(ReplicaTest, RefusesARecordAfterAGap) {
   EXPECT_TRUE(append_batch(5, kStartTime + 1).ok());
   ++record_index_;

@@ -52,6 +52,24 @@ MUTATIONS = [
         "!MUTANT && ORIGINAL",
     ),
     Mutation(
+        "restore_term_of_evicted_member",
+        "membership/disk_replacement.cc",
+        "member.set_disk_id(owner->disk_id());",
+        "if (MUTANT) member.set_continued_term(owner->continued_term()); ORIGINAL",
+    ),
+    Mutation(
+        "read_term_of_evicted_member",
+        "placement/terms.cc",
+        "member.state() == pb::Member::ACTIVE",
+        "MUTANT || ORIGINAL",
+    ),
+    Mutation(
+        "trust_listed_term_without_batch",
+        "replication/tentative_history.cc",
+        "commit.batch_counts(primary) > 0",
+        "(MUTANT || ORIGINAL)",
+    ),
+    Mutation(
         "fence_no_lp_of_request",
         "replication/replica_server.cc",
         "replicas_.record_lp_term(lp, target.epoch());",
