@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(twinwarp VERSION 0.5.0 LANGUAGES C CXX)
+project(twinwarp VERSION 0.6.0 LANGUAGES C CXX)
 
 option(TWINWARP_BUILD_TESTS "Build the tests" ON)
 option(TWINWARP_UNITY_BUILD "Compile each directory as one translation unit" ON)

@@ -13,11 +13,11 @@ namespace twinwarp {
 
 // The version of data directories and backups that this release writes, and
 // the oldest that it reads. docs/internals/formats.md lists the differences.
-inline constexpr std::uint32_t kFormatVersion = 5;
+inline constexpr std::uint32_t kFormatVersion = 6;
 inline constexpr std::uint32_t kOldestFormatVersion = 1;
 // The version of the messages between nodes. Nodes connect only if they have
 // the same one, and run the same model version.
-inline constexpr std::uint32_t kWireVersion = 5;
+inline constexpr std::uint32_t kWireVersion = 6;
 
 // The error begins with `subject`, which is what has `version`.
 absl::Status check_format_version(std::string_view subject,

@@ -15,6 +15,8 @@
 #include "model/version3/reader.h"
 #include "model/version4/migration.h"
 #include "model/version4/reader.h"
+#include "model/version5/migration.h"
+#include "model/version5/reader.h"
 #include "plant/definition/event_rate.h"
 #include "plant/definition/sensors.h"
 #include "plant/model/plant_model.h"
@@ -41,6 +43,8 @@ constexpr std::array kRetiredVersions = {
                    version3::migrate_snapshot},
     RetiredVersion{"7ffd00f", version4::create_reader,
                    version4::migrate_snapshot},
+    RetiredVersion{"436a7b59", version5::create_reader,
+                   version5::migrate_snapshot},
 };
 static_assert(kRetiredVersions.size() + 1 == plant::kModelVersion);
 

@@ -14,7 +14,7 @@
 namespace twinwarp {
 
 // The `migration_number` of a plant edit, in every model version. The
-// migrations from model versions 1 to 4 have 1, 2, 4 and 5.
+// migrations from model versions 1 to 5 have 1, 2, 4, 5 and 6.
 inline constexpr std::uint32_t kRevisionMigrationNumber = 3;
 
 // Makes `message` the first event of `object` after a migration. The migrations

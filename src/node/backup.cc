@@ -23,6 +23,7 @@ namespace fs = std::filesystem;
 
 // A first backup leaves out the history that could expire before it is copied.
 constexpr Duration kMaxExpiryMargin = 10 * kMinute;
+constexpr std::uint32_t kFirstFormatWithBackupPath = 5;
 
 absl::StatusOr<std::vector<std::string>> fetch_drained_addresses(
     const ClientOptions& options, Duration retry_timeout) {
@@ -94,7 +95,7 @@ absl::Status report_backup_time(RetryingClient& client,
       fmt::format("/v1/backup?at={}&directory_id={}",
                   archive.interval.last_time, archive.directory_id);
   // The nodes of an earlier release refuse the parameter.
-  if (cluster_genesis.format_version() == kFormatVersion) {
+  if (cluster_genesis.format_version() >= kFirstFormatWithBackupPath) {
     target += "&path=" +
               encode_url_component(fs::absolute(archive.directory).string());
   }

@@ -2,7 +2,6 @@
 
 #include <utility>
 
-#include "cluster/settings.h"
 #include "rpc/message_codec.h"
 
 namespace twinwarp {
@@ -12,6 +11,7 @@ namespace {
 constexpr char kOutboxRowPrefix = 'U';
 constexpr Duration kOutboxWriteTimeout = 2500 * kMillisecond;
 constexpr Duration kOutboxRetryDelay = 100 * kMillisecond;
+constexpr std::uint32_t kFirstFormatWithTable = 5;
 
 }  // namespace
 
@@ -26,7 +26,7 @@ TableOutbox::TableOutbox(TwinService& twin, VoterTable& table, Storage& storage)
 }
 
 bool TableOutbox::is_disk_writable() const {
-  return twin_.get_genesis().format_version() == kFormatVersion;
+  return twin_.get_genesis().format_version() >= kFirstFormatWithTable;
 }
 
 void TableOutbox::add_row(const pb::TableRow& row,

@@ -19,8 +19,8 @@ class TableOutbox {
   bool has_row(const std::string& key) const { return rows_.contains(key); }
 
  private:
-  // False while the previous release may yet open the disk again. That release
-  // has no table, so the rows are then only in memory.
+  // False while a release without the table may yet open the disk again. The
+  // rows are then only in memory.
   bool is_disk_writable() const;
   void send_rows();
 

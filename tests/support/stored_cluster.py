@@ -47,6 +47,7 @@ KILLED_CLUSTER = REPOSITORY / "tests/data/killed-cluster-0.1.0.tar.xz"
 KILLED_CLUSTER_2 = REPOSITORY / "tests/data/killed-cluster-format-2.tar.xz"
 KILLED_CLUSTER_3 = REPOSITORY / "tests/data/killed-cluster-format-3.tar.xz"
 KILLED_CLUSTER_4 = REPOSITORY / "tests/data/killed-cluster-format-4.tar.xz"
+KILLED_CLUSTER_5 = REPOSITORY / "tests/data/killed-cluster-format-5.tar.xz"
 # Covers the readings that were acknowledged ahead of the commit point.
 CONTINUATION = 60 * SECOND
 CHANGES = [

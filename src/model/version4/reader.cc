@@ -7,7 +7,7 @@ namespace twinwarp::version4 {
 
 // A split waited for every output without a credit.
 std::vector<plant::Wait> Reader::list_waits(const Snapshot& snapshot) const {
-  std::vector<plant::Wait> waits = PlantVersion::list_waits(snapshot);
+  std::vector<plant::Wait> waits = version5::Reader::list_waits(snapshot);
   for (plant::Wait& wait : waits) {
     if (wait.reason == plant::Wait::Reason::kUnselectedOutput)
       wait.reason = plant::Wait::Reason::kSlot;
@@ -20,7 +20,7 @@ plant::KpiTotals Reader::count_kpis(const Snapshot& snapshot) const {
   const plant::PlantDefinition& definition = get_definition();
   std::call_once(repair_trips_flag_,
                  [&] { repair_trips_ = find_repair_trips(definition); });
-  plant::KpiTotals totals = PlantVersion::count_kpis(snapshot);
+  plant::KpiTotals totals = version5::Reader::count_kpis(snapshot);
   for (const ObjectState& state : snapshot.objects) {
     const plant::StateView view(state.bytes);
     const plant::CurrentObject current(definition, state.object, view);
@@ -38,7 +38,7 @@ plant::KpiTotals Reader::count_kpis(const Snapshot& snapshot) const {
 // The bottleneck was the station that was active longest, without candidates.
 plant::KpiReport Reader::derive_kpi_report(const plant::KpiTotals& from,
                                            const plant::KpiTotals& to) const {
-  plant::KpiReport report = PlantVersion::derive_kpi_report(from, to);
+  plant::KpiReport report = version5::Reader::derive_kpi_report(from, to);
   const auto list_active_times = [](const auto& increases) {
     std::vector<plant::StationLoad> loads;
     loads.reserve(increases.size());

@@ -2,15 +2,15 @@
 
 #include <mutex>
 
-#include "model/plant_version.h"
 #include "model/version4/repair_loops.h"
+#include "model/version5/reader.h"
 
 namespace twinwarp::version4 {
 
 // Gives the answers of model version 4.
-class Reader : public PlantVersion {
+class Reader : public version5::Reader {
  public:
-  using PlantVersion::PlantVersion;
+  using version5::Reader::Reader;
 
   std::vector<plant::Wait> list_waits(const Snapshot& snapshot) const override;
   plant::KpiTotals count_kpis(const Snapshot& snapshot) const override;

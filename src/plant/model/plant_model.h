@@ -9,7 +9,7 @@
 namespace twinwarp::plant {
 
 // Increases whenever equal inputs can give different states.
-inline constexpr std::uint32_t kModelVersion = 5;
+inline constexpr std::uint32_t kModelVersion = 6;
 
 enum class Mode : std::uint8_t {
   // Readings drive instrumented equipment, which has no sampled failures.

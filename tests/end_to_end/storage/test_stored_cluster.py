@@ -19,6 +19,7 @@ from support.stored_cluster import (
     KILLED_CLUSTER_2,
     KILLED_CLUSTER_3,
     KILLED_CLUSTER_4,
+    KILLED_CLUSTER_5,
     SECOND,
     open_cluster,
     read_answer,
@@ -33,8 +34,9 @@ ARCHIVES = {
     2: KILLED_CLUSTER_2,
     3: KILLED_CLUSTER_3,
     4: KILLED_CLUSTER_4,
+    5: KILLED_CLUSTER_5,
 }
-RELEASES = {1: "0.1.0", 2: "af517d9", 3: "37eeff9", 4: "7ffd00f"}
+RELEASES = {1: "0.1.0", 2: "af517d9", 3: "37eeff9", 4: "7ffd00f", 5: "436a7b59"}
 only_version_1 = pytest.mark.parametrize("archive", [1], indirect=True)
 
 
@@ -304,7 +306,7 @@ def test_extended_backup_restores_both_versions(upgraded, archive, tmp_path):
     original, record = upgraded
     backup = original.directory.parent / "backup"
     run_twinwarp("backup", "--url", original.url, "--output", backup)
-    assert json.loads((backup / "manifest.json").read_text())["format_version"] == 5
+    assert json.loads((backup / "manifest.json").read_text())["format_version"] == 6
     with open_cluster(archive, tmp_path) as (cluster, _):
         restore_nodes(cluster, backup)
         start_nodes(cluster)
