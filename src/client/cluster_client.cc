@@ -101,7 +101,7 @@ class ClusterClient::HedgedRequest final : public PendingRequest {
     // The oldest attempt is kept: on a slow cluster it finishes first.
     if (attempts_.size() == kMaxAttemptCount) {
       const auto abandoned = std::next(attempts_.begin());
-      client_.eject_endpoint(abandoned->endpoint, kTimeoutEjectionDuration);
+      client_.eject_silent_endpoint(abandoned->endpoint);
       attempts_.erase(abandoned);
     }
     const bool is_copy =
@@ -135,6 +135,37 @@ class ClusterClient::HedgedRequest final : public PendingRequest {
     return client_.choose_endpoint();
   }
 
+  // A firewall may block most nodes. So once the chain of standbys is silent,
+  // every second attempt goes to an endpoint that is known to be reachable.
+  Endpoint choose_next_endpoint() const {
+    const Endpoint standby = choose_standby(last_endpoint_);
+    const std::vector<EndpointState>& states = client_.endpoints_;
+    const bool is_chain_silent =
+        attempts_.size() == kMaxAttemptCount || states[standby].is_silent;
+    if (!is_chain_silent || is_reachable(standby) ||
+        is_reachable(last_endpoint_)) {
+      return standby;
+    }
+    std::optional<Endpoint> best;
+    for (Endpoint endpoint = 0; endpoint < states.size(); ++endpoint) {
+      const bool is_busy =
+          states[endpoint].is_node &&
+          std::ranges::count(attempts_, endpoint, &Attempt::endpoint) > 0;
+      if (is_reachable(endpoint) && !is_busy &&
+          (!best ||
+           states[endpoint].decision_time > states[*best].decision_time)) {
+        best = endpoint;
+      }
+    }
+    return best.value_or(standby);
+  }
+
+  bool is_reachable(Endpoint endpoint) const {
+    const EndpointState& state = client_.endpoints_[endpoint];
+    return endpoint < client_.options_.urls.size() ||
+           (state.decision_time && !state.is_silent);
+  }
+
   void release_attempts() {
     if (!is_for_primary_ || attempts_.empty()) return attempts_.clear();
     for (Attempt& attempt : attempts_) attempt.owner = nullptr;
@@ -164,8 +195,7 @@ class ClusterClient::HedgedRequest final : public PendingRequest {
       if (attempts_.size() > 1)
         hedge_delay_ =
             std::max(hedge_delay_, std::min(2 * hedge_delay_, kMaxHedgeDelay));
-      const Endpoint next =
-          endpoint ? *endpoint : choose_standby(last_endpoint_);
+      const Endpoint next = endpoint ? *endpoint : choose_next_endpoint();
       // Each further connection costs the only known node a handshake.
       if (!attempts_.empty() && attempts_.back().endpoint == next) {
         hedge_delay_ = std::max(hedge_delay_, kMaxHedgeDelay);
@@ -207,11 +237,11 @@ class ClusterClient::HedgedRequest final : public PendingRequest {
     }
     const Duration latency = (SteadyClock::now() - attempt.start_time).count();
     client_.smoothed_latency_ += (latency - client_.smoothed_latency_) / 64;
-    client_.endpoints_[attempt.endpoint].ejected_until = {};
+    client_.record_decision(attempt.endpoint);
     // While the whole cluster waits, a delay says nothing about one node.
     for (const Attempt& other : attempts_) {
       if (other.start_time < attempt.start_time)
-        client_.eject_endpoint(other.endpoint, kTimeoutEjectionDuration);
+        client_.eject_silent_endpoint(other.endpoint);
     }
     client_.record_epoch(attempt.endpoint, response.ok() ? response->epoch : 0);
     release_attempts();
@@ -301,7 +331,7 @@ void ClusterClient::finish_released_attempt(
     const absl::StatusOr<ClientResponse>& response) {
   if (response.ok()) {
     if (!is_undecided(*response) && !is_rejection(response))
-      endpoints_[attempt->endpoint].ejected_until = {};
+      record_decision(attempt->endpoint);
     release_connection(attempt->endpoint, std::move(attempt->connection));
   }
   released_attempts_.erase(attempt);
@@ -329,6 +359,17 @@ bool ClusterClient::is_usable(Endpoint endpoint) const {
 void ClusterClient::eject_endpoint(Endpoint endpoint, Duration duration) {
   endpoints_[endpoint].ejected_until =
       SteadyClock::now() + nanoseconds(duration);
+}
+
+void ClusterClient::eject_silent_endpoint(Endpoint endpoint) {
+  eject_endpoint(endpoint, kTimeoutEjectionDuration);
+  endpoints_[endpoint].is_silent = true;
+}
+
+void ClusterClient::record_decision(Endpoint endpoint) {
+  endpoints_[endpoint].ejected_until = {};
+  endpoints_[endpoint].decision_time = SteadyClock::now();
+  endpoints_[endpoint].is_silent = false;
 }
 
 std::unique_ptr<AsyncHttpClient> ClusterClient::acquire_connection(
@@ -402,6 +443,7 @@ void ClusterClient::apply_routing(const Routing& routing) {
   for (const Routing::Node& node : routing.nodes) {
     const Endpoint endpoint = add_endpoint(node.url);
     endpoints_[endpoint].is_active = !node.is_evicted;
+    endpoints_[endpoint].is_node = true;
     node_endpoints.push_back(endpoint);
   }
   lp_primaries_.clear();

@@ -123,7 +123,12 @@ class ClusterClient {
     std::string url;
     // False for a node that the cluster has evicted.
     bool is_active = true;
+    // False for a load balancer.
+    bool is_node = false;
     SteadyClock::time_point ejected_until;
+    // When it last decided a request, and whether it has been silent since.
+    std::optional<SteadyClock::time_point> decision_time;
+    bool is_silent = false;
     // Of one of the LPs of which it is the primary.
     std::optional<Endpoint> standby;
     std::vector<IdleConnection> idle_connections;
@@ -134,6 +139,8 @@ class ClusterClient {
   Endpoint add_endpoint(const std::string& url);
   bool is_usable(Endpoint endpoint) const;
   void eject_endpoint(Endpoint endpoint, Duration duration);
+  void eject_silent_endpoint(Endpoint endpoint);
+  void record_decision(Endpoint endpoint);
   std::unique_ptr<AsyncHttpClient> acquire_connection(Endpoint endpoint);
   void release_connection(Endpoint endpoint,
                           std::unique_ptr<AsyncHttpClient> connection);

@@ -353,6 +353,40 @@ TEST(HedgedFetchTest, OnlyAMajorityRejectsTheToken) {
   io_context.stop();
 }
 
+TEST(ClusterClientTest, ReturnsToItsLoadBalancerIfNoNodeIsReachable) {
+  constexpr int kNodeCount = 40;
+  boost::asio::io_context io_context;
+  json routing = {{"epoch", 1}};
+  int blocked_count = 0;
+  std::list<MockNode> nodes;
+  for (int index = 0; index < kNodeCount; ++index) {
+    nodes.emplace_back(io_context, [&](const auto& /*request*/) {
+      ++blocked_count;
+      return std::nullopt;
+    });
+    routing["nodes"].push_back({{"index", index},
+                                {"url", nodes.back().get_url()},
+                                {"state", "active"}});
+    routing["lp_primaries"].push_back(index);
+    routing["lp_standbys"].push_back((index + 1) % kNodeCount);
+  }
+  std::optional<int> earlier_blocked_count;
+  const MockNode load_balancer(io_context, [&](const auto& request) {
+    if (request.target() == "/v1/commit") earlier_blocked_count = blocked_count;
+    return ClientResponse{200, routing.dump()};
+  });
+  ClusterClient client(io_context, {.urls = {load_balancer.get_url()}});
+  client.start_routing({});
+  while (client.find_lp_primary(0) == 0) io_context.run_one();
+
+  const auto request = client.send_to_primary(client.find_lp_primary(0),
+                                              {.target = "/v1/commit"},
+                                              [](const auto& /*response*/) {});
+  while (!earlier_blocked_count && blocked_count < 6) io_context.run_one();
+
+  EXPECT_TRUE(earlier_blocked_count.has_value());
+}
+
 TEST(LateReadingTest, IsSentUntilItIsArchivedAndReportedOnce) {
   boost::asio::io_context io_context;
   std::vector<json> bodies;
