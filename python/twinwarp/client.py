@@ -3,6 +3,7 @@
 import contextlib
 import hashlib
 import json
+import re
 import secrets
 import time
 import uuid
@@ -13,7 +14,7 @@ from urllib.parse import quote, urlencode
 
 import urllib3
 
-from twinwarp.errors import TwinwarpError, UnavailableError
+from twinwarp.errors import ApiError, TwinwarpError, UnavailableError
 from twinwarp.model import (
     ClockTime,
     Consistency,
@@ -32,6 +33,9 @@ _ATTEMPT_TIMEOUT_SECONDS = 5.0
 # A revocation waits 20 s for a node that does not respond.
 _REVOCATION_TIMEOUT_SECONDS = 30.0
 _POLL_INTERVAL_SECONDS = 0.05
+# A proxy can turn an aborted response into a complete one, but without this line.
+_END_MARKER = b'{"end":true}\n'
+_END_MARKER_PARAMETER = "end-marker=true"
 
 
 def _build_target(*segments: str, **parameters: Any) -> str:
@@ -52,12 +56,22 @@ def _encode_json(body: Any) -> bytes:
 
 
 def _iterate_json_lines(response: Any) -> Iterator[Any]:
+    expects_marker = _END_MARKER_PARAMETER in response.headers.get("Content-Type", "")
     try:
         for line in response:
+            if line == _END_MARKER:
+                return
+            if not line.endswith(b"\n"):
+                raise UnavailableError("the export is incomplete: its last line is cut")
+            if line.isspace():
+                # A heartbeat.
+                continue
             entry = json.loads(line)
             if "error" in entry:
                 raise UnavailableError(create_api_error(503, line))
             yield entry
+        if expects_marker:
+            raise UnavailableError("the export is incomplete: it lacks its end marker")
     except urllib3.exceptions.HTTPError as error:
         raise UnavailableError(f"the export is incomplete: {error}") from error
     finally:
@@ -217,6 +231,8 @@ class Client:
 
         After a node fails, it resumes on another one without a gap or a repeat.
         """
+        # Without markers, a search for rare events would look like a dead node.
+        drops_markers = not follow and types is not None and "progress" not in types
         while True:
             target = _build_target(
                 "events",
@@ -224,7 +240,7 @@ class Client:
                 to=end,
                 cursor=cursor,
                 follow="true" if follow else None,
-                types=None if types is None else ",".join(types),
+                types=None if types is None else ",".join([*types, "progress"]),
                 area=area,
                 object=object_name,
             )
@@ -232,7 +248,8 @@ class Client:
             with contextlib.suppress(UnavailableError):
                 for event in _iterate_json_lines(response):
                     start, cursor = None, event["cursor"]
-                    yield event
+                    if not drops_markers or event["type"] != "progress":
+                        yield event
                 if not follow:
                     return
 
@@ -243,6 +260,7 @@ class Client:
             timeout=self.timeout,
             attempt_timeout=read_timeout,
             is_streamed=True,
+            headers={"Accept": f"*/*; {_END_MARKER_PARAMETER}"},
         )
 
     def _iterate_export(
@@ -285,9 +303,34 @@ class Client:
     def _submit_correction(
         self, route: str, body: dict[str, Any], at: Optional[Instant]
     ) -> int:
-        if at is not None:
+        def create_retry_body(error: Exception) -> bytes:
+            """With another time, a repetition would apply the correction again."""
+            if "time" in body:
+                return _encode_json(body)
+            if not isinstance(error, ApiError) or error.code == "unknown":
+                raise UnavailableError(
+                    f"the outcome of POST /v1/{route} is unknown, and without `at` "
+                    f"a repetition could apply it twice: {error}"
+                ) from error
+            # A node's error without a time precedes any effect.
+            if match := re.search(r"repeat the request with time=(\S+)$", str(error)):
+                body["time"] = match[1]
+            return _encode_json(body)
+
+        if at is None:
+            # Selects a node that responds, while a retry is still harmless.
+            self.get_commit_point()
+        else:
             body["time"] = convert_to_nanoseconds(at)
-        outcome = self._request_json("POST", f"/v1/{route}", body)
+        response = self.transport.send_until_decided(
+            "POST",
+            f"/v1/{route}",
+            _encode_json(body),
+            timeout=self.timeout,
+            attempt_timeout=_ATTEMPT_TIMEOUT_SECONDS,
+            create_retry_body=create_retry_body,
+        )
+        outcome = json.loads(response.data)
         if outcome["refused"]:
             raise TwinwarpError(
                 f"{len(outcome['refused'])} values were refused; submit the request "

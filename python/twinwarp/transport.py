@@ -5,12 +5,15 @@ import math
 import random
 import ssl
 import time
+from concurrent.futures import wait
 from dataclasses import dataclass
-from typing import Any, Mapping, NamedTuple, Optional, Sequence
+from functools import partial
+from typing import Any, Callable, Mapping, NamedTuple, Optional, Sequence
 
 import urllib3
 
 from twinwarp.errors import ApiError, TwinwarpError, UnavailableError
+from twinwarp.worker_pool import WorkerPool
 
 # The module ssl has it from Python 3.10 on.
 _VERIFY_X509_PARTIAL_CHAIN = 0x80000
@@ -23,6 +26,9 @@ _MAX_RETRY_DELAY_SECONDS = 0.1
 _MAX_RETRY_AFTER_SECONDS = 5
 # A node that works answers within 3 s, even if it is overloaded.
 _OVERLOAD_ATTEMPT_TIMEOUT_SECONDS = 3.5
+# A read with a longer timeout lasts only while its node answers probes.
+_MAX_UNPROBED_SECONDS = 5.0
+_PROBE_INTERVAL_SECONDS = 1.5
 
 
 def create_api_error(status: int, body: bytes) -> ApiError:
@@ -114,6 +120,7 @@ class Transport:
         is_streamed: bool = False,
         retries_overload: bool = False,
         headers: Optional[Mapping[str, str]] = None,
+        create_retry_body: Optional[Callable[[Exception], bytes]] = None,
     ) -> Any:
         """Returns a urllib3 response with a status of 2xx or 422.
 
@@ -122,6 +129,9 @@ class Transport:
         `retries_overload`, it also does so after 429. After a response with
         Retry-After it waits that long, and tries the same node. A token or
         certificate error is raised once three nodes, or most, have caused one.
+
+        `create_retry_body` gets the error of each attempt that may have reached a
+        node. It raises if a repetition is unsafe.
         """
         deadline = time.monotonic() + timeout
         delay = 0.005
@@ -137,7 +147,8 @@ class Transport:
                 if has_timed_out or self._get_failure(url).is_timeout:
                     self._probe_node(url)
                 is_sent = True
-                response = self._pool.request(
+                send_request = partial(
+                    self._pool.request,
                     method,
                     url + target,
                     body=body,
@@ -149,6 +160,10 @@ class Transport:
                         connect=_CONNECT_TIMEOUT_SECONDS, read=attempt_timeout
                     ),
                 )
+                if method == "GET" and attempt_timeout > _MAX_UNPROBED_SECONDS:
+                    response = self._send_while_responsive(url, send_request)
+                else:
+                    response = send_request()
                 if response.status < 300 or response.status == 422:
                     self._record_success(url)
                     return response
@@ -166,6 +181,9 @@ class Transport:
                 if "CERTIFICATE_VERIFY_FAILED" in str(failure):
                     error = TwinwarpError(f"{url}: {failure}; check ca_file")
                     rejecting_urls.add(url)
+                    is_sent = False
+                if isinstance(failure, urllib3.exceptions.ConnectTimeoutError):
+                    is_sent = False
                 if is_sent and isinstance(failure, urllib3.exceptions.ReadTimeoutError):
                     attempt_timeout *= 1.5
                     has_timed_out = True
@@ -180,6 +198,8 @@ class Transport:
                 self._failures.pop(url, None)
             else:
                 self._failures[url] = _Failure(time.monotonic(), _is_timeout(error))
+            if create_retry_body and is_sent:
+                body = create_retry_body(error)
             if time.monotonic() > deadline:
                 raise UnavailableError(
                     f"{method} {target} is undecided after timeout={timeout}s: {error}"
@@ -193,14 +213,29 @@ class Transport:
         is_timeout = self._get_failure(url).is_timeout
         self._failures[url] = _Failure(time.monotonic(), is_timeout)
 
-    def _probe_node(self, url: str) -> None:
+    def _send_while_responsive(self, url: str, send_request: Callable[[], Any]) -> Any:
+        worker = WorkerPool(1)
+        future = worker.submit_task(send_request)
+        worker.stop_threads()
+        while not wait([future], _PROBE_INTERVAL_SECONDS).done:
+            try:
+                self._probe_node(url, _OVERLOAD_ATTEMPT_TIMEOUT_SECONDS)
+            except urllib3.exceptions.HTTPError:
+                if not future.done():
+                    future.add_done_callback(
+                        lambda done: done.exception() or done.result().close()
+                    )
+                    raise
+        return future.result()
+
+    def _probe_node(self, url: str, timeout: float = _CONNECT_TIMEOUT_SECONDS) -> None:
         """Raises unless `url` responds, so that a paused node gets no long attempt."""
         self._pool.request(
             "GET",
             url + "/healthz",
             retries=False,
             redirect=False,
-            timeout=_CONNECT_TIMEOUT_SECONDS,
+            timeout=timeout,
         )
 
     def _record_success(self, url: str) -> None:

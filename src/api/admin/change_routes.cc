@@ -49,6 +49,17 @@ absl::Status check_last_change_time(const TwinService& service,
                   format_time(time + delay), format_duration(max_ahead)));
 }
 
+// Names `time` in every 503, also in that of a request that a restart drops.
+Responder add_retry_time(const Responder& responder, Time time) {
+  return Responder([responder, time](HttpResponse response) {
+    if (response.status != 503)
+      return responder.send_response(std::move(response));
+    const std::string cause = json::parse(response.body)["error"]["message"];
+    responder.send_error(absl::UnavailableError(fmt::format(
+        "{}; repeat the request with time={}", cause, format_time(time))));
+  });
+}
+
 // `time` is fixed before the check, so however long this node pauses after it,
 // the change precedes those that the client sends later.
 void submit_changes_at(ApiContext& context, const RecentChanges& recent,
@@ -79,13 +90,14 @@ void submit_changes_at(ApiContext& context, const RecentChanges& recent,
   if (change.announcement) change.announcement->clear();
   context.admission.submit_request(
       std::move(changes),
-      [time, responder, is_idempotent = change.is_idempotent](
+      [time, is_idempotent = change.is_idempotent,
+       responder =
+           change.is_idempotent ? responder : add_retry_time(responder, time)](
           const absl::StatusOr<IngestOutcome>& outcome) {
         if (!outcome.ok()) {
           if (is_idempotent) return responder.send_error(outcome.status());
-          return responder.send_error(absl::UnavailableError(fmt::format(
-              "{}; repeat the request with time={}",
-              std::string(outcome.status().message()), format_time(time))));
+          return responder.send_error(
+              absl::UnavailableError(outcome.status().message()));
         }
         HttpResponse response = create_ingest_response(*outcome);
         response.body.insert(1, R"("time":")" + format_time(time) + "\",");
