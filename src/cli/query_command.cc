@@ -5,6 +5,7 @@
 #include <memory>
 #include <nlohmann/json.hpp>
 
+#include "absl/strings/str_split.h"
 #include "cli/client_options.h"
 #include "cli/observed_share.h"
 
@@ -35,21 +36,33 @@ std::string create_path(QueryOptions& options) {
          (options.report.empty() ? "" : "/history");
 }
 
+// Omits the heartbeats, and an incomplete last line.
+absl::Status print_export(HttpClient& client, const std::string& target) {
+  std::string text;
+  return client.stream_body(target, [&](std::string_view piece) {
+    text += piece;
+    const std::size_t size = text.rfind('\n') + 1;
+    std::string lines;
+    for (const absl::string_view line : absl::StrSplit(
+             absl::string_view(text.data(), size), '\n', absl::SkipEmpty())) {
+      lines.append(line.data(), line.size()).push_back('\n');
+    }
+    text.erase(0, size);
+    return std::cout << lines << std::flush
+               ? absl::OkStatus()
+               : absl::DataLossError("cannot write to standard output");
+  });
+}
+
 void run_query(QueryOptions options) {
   std::string target = create_path(options);
   target += encode_url_query(options.parameters);
-  // An export sends nothing while it searches history without readings.
   const bool is_export =
       options.report.ends_with("readings") || options.report == "audit";
-  if (is_export) options.client.timeout = kHour;
+  // A node may take 60 s for one window of an export.
+  if (is_export) options.client.timeout = 2 * kMinute;
   HttpClient client(options.client);
-  if (is_export) {
-    return throw_if_error(client.stream_body(target, [](std::string_view text) {
-      return std::cout << text << std::flush
-                 ? absl::OkStatus()
-                 : absl::DataLossError("cannot write to standard output");
-    }));
-  }
+  if (is_export) return throw_if_error(print_export(client, target));
   const nlohmann::json answer =
       get_or_throw(client.request_json("GET", target));
   fmt::print("{}\n", answer.dump(options.prints_json ? -1 : 2));

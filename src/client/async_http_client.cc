@@ -205,7 +205,8 @@ class AsyncHttpClient::Connection
     request_.prepare_payload();
     parser_.emplace();
     parser_->body_limit(std::numeric_limits<std::uint64_t>::max());
-    parser_->eager(true);
+    // An eager parser reads on after a whole chunk instead of returning it.
+    parser_->eager(!consume_body_);
   }
 
   void connect_socket(const absl::StatusOr<TcpEndpoints>& addresses) {
@@ -265,7 +266,8 @@ class AsyncHttpClient::Connection
         ClientResponse{.status = static_cast<int>(response.result_int()),
                        .body = std::move(response.body()),
                        .retry_after = retry_seconds * kSecond,
-                       .epoch = epoch});
+                       .epoch = epoch,
+                       .content_type = response[http::field::content_type]});
   }
 
   void handle_error(const error_code& error) {

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
+#include "absl/strings/match.h"
 #include "client/blocking_retry.h"
 #include "client/http_client.h"
 #include "client/routing.h"
@@ -14,8 +15,7 @@ namespace {
 
 constexpr RetryPolicy kEventRetryPolicy{20 * kMillisecond, kSecond};
 constexpr Duration kEventRetryTimeout = 30 * kSecond;
-// A node sends a progress marker or an error within 4 s, unless it is reading a
-// backlog.
+// A node sends a progress marker or an error within 4 s.
 constexpr Duration kEventSilenceTimeout = 5 * kSecond;
 
 class EventConnection {
@@ -24,14 +24,19 @@ class EventConnection {
                   std::map<std::string, std::string> parameters,
                   const EventHandler& handle_events)
       : options_(options),
-        urls_(options.urls),
         parameters_(std::move(parameters)),
-        handle_events_(handle_events) {}
+        handle_events_(handle_events) {
+    // Without markers, a search for rare events would look like a dead node.
+    const auto types = parameters_.find("types");
+    if (types == parameters_.end() || parameters_.contains("follow")) return;
+    drops_markers_ = !absl::StrContains(types->second, "progress");
+    if (drops_markers_) types->second += ",progress";
+  }
 
   // Reads from the next node. kUnavailable means that another may succeed.
   absl::Status read_from_next_node() {
-    HttpClient client({urls_[attempt_count_++ % urls_.size()], options_.token,
-                       options_.ca_file, kEventSilenceTimeout});
+    HttpClient client(
+        {choose_url(), options_.token, options_.ca_file, kEventSilenceTimeout});
     TWINWARP_RETURN_IF_ERROR(discover_nodes(client));
     buffer_.clear();
     return client.stream_body(
@@ -44,6 +49,14 @@ class EventConnection {
   const absl::Status& get_handler_status() const { return handler_status_; }
 
  private:
+  // Every second attempt uses a given URL, since a firewall may block all
+  // discovered ones.
+  const std::string& choose_url() {
+    if (attempt_count_++ % 2 == 1 && !discovered_urls_.empty())
+      return discovered_urls_[discovered_index_++ % discovered_urls_.size()];
+    return options_.urls[given_index_++ % options_.urls.size()];
+  }
+
   absl::Status discover_nodes(HttpClient& client) {
     TWINWARP_ASSIGN_OR_RETURN(const ClientResponse response,
                               client.send_request("GET", "/v1/routing"));
@@ -51,7 +64,10 @@ class EventConnection {
     TWINWARP_ASSIGN_OR_RETURN(const Routing routing,
                               parse_routing(response.body));
     for (const Routing::Node& node : routing.nodes) {
-      if (std::ranges::count(urls_, node.url) == 0) urls_.push_back(node.url);
+      if (std::ranges::count(options_.urls, node.url) == 0 &&
+          std::ranges::count(discovered_urls_, node.url) == 0) {
+        discovered_urls_.push_back(node.url);
+      }
     }
     return absl::OkStatus();
   }
@@ -75,14 +91,21 @@ class EventConnection {
     has_progress_ = true;
     parameters_.erase("from");
     parameters_["cursor"] = events.back().cursor;
-    return handler_status_ = handle_events_(events);
+    std::erase_if(events, [this](const ReceivedEvent& event) {
+      return drops_markers_ && event.type == "progress";
+    });
+    if (!events.empty()) handler_status_ = handle_events_(events);
+    return handler_status_;
   }
 
   const ClusterClientOptions& options_;
-  std::vector<std::string> urls_;
+  std::vector<std::string> discovered_urls_;
   std::map<std::string, std::string> parameters_;
   const EventHandler& handle_events_;
+  bool drops_markers_ = false;
   std::size_t attempt_count_ = 0;
+  std::size_t given_index_ = 0;
+  std::size_t discovered_index_ = 0;
   // An incomplete line.
   std::string buffer_;
   bool has_progress_ = false;

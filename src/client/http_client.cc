@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "client/async_http_client.h"
+#include "client/stream_framing.h"
 
 namespace twinwarp {
 namespace {
@@ -32,6 +33,13 @@ absl::StatusCode get_status_code(int http_status) {
       return http_status > 500 ? absl::StatusCode::kUnavailable
                                : absl::StatusCode::kInvalidArgument;
   }
+}
+
+// Returns the size of the longest suffix of `text` that begins kEndMarker.
+std::size_t find_marker_prefix_size(std::string_view text) {
+  std::size_t size = kEndMarker.size();
+  while (!text.ends_with(kEndMarker.substr(0, size))) --size;
+  return size;
 }
 
 }  // namespace
@@ -115,11 +123,24 @@ absl::StatusOr<nlohmann::json> HttpClient::request_json(std::string_view method,
 absl::Status HttpClient::stream_body(
     std::string_view target,
     const std::function<absl::Status(std::string_view piece)>& consume) {
+  std::string suffix;
+  const auto consume_before_marker = [&](std::string_view piece) {
+    const std::string text = std::move(suffix.append(piece));
+    const std::size_t size = text.size() - find_marker_prefix_size(text);
+    suffix = text.substr(size);
+    return consume(std::string_view(text).substr(0, size));
+  };
   TWINWARP_ASSIGN_OR_RETURN(
       const ClientResponse response,
       implementation_->send_request(
-          {.target = std::string(target), .consume_body = consume}));
-  return convert_to_status(response);
+          {.target = std::string(target),
+           .headers = {{"Accept", fmt::format("*/*{}", kEndMarkerParameter)}},
+           .consume_body = consume_before_marker}));
+  TWINWARP_RETURN_IF_ERROR(convert_to_status(response));
+  if (!has_end_marker_parameter(response.content_type)) return consume(suffix);
+  if (suffix == kEndMarker) return absl::OkStatus();
+  return absl::UnavailableError(fmt::format(
+      "the response to GET {} is incomplete: it lacks its end marker", target));
 }
 
 }  // namespace twinwarp

@@ -31,6 +31,7 @@ struct ClientResponse {
   Duration retry_after = 0;
   // 0 without a Twinwarp-Epoch header.
   std::uint64_t epoch = 0;
+  std::string content_type;
 };
 
 // Returns OK for a 2xx response, and otherwise the server's error message with
@@ -66,7 +67,8 @@ class HttpClient {
                                               std::string_view body = {});
 
   // Sends a GET request and passes the body to `consume` piece by piece. Fails
-  // unless the status is 2xx and the body is complete.
+  // unless the status is 2xx and the body is complete. The body may have
+  // heartbeats; see stream_framing.h.
   absl::Status stream_body(
       std::string_view target,
       const std::function<absl::Status(std::string_view piece)>& consume);

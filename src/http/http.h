@@ -46,8 +46,11 @@ struct HttpRequest {
 
 // Produces the next chunk of a streamed body, and is called again only after
 // that chunk has been written. An empty chunk ends the body. After an error the
-// connection closes without the final chunk, which HTTP clients report.
+// connection closes without the final chunk, which HTTP clients report, and
+// without the end marker of client/stream_framing.h.
 using ChunkSource = std::function<void(Callback<std::string> done)>;
+
+inline constexpr char kEventStreamType[] = "text/event-stream";
 
 struct HttpResponse {
   int status = 200;

@@ -17,6 +17,7 @@
 
 #include "absl/strings/ascii.h"
 #include "base/compression.h"
+#include "client/stream_framing.h"
 #include "flow/overload_error.h"
 #include "http/handshake_pacer.h"
 #include "http/limits.h"
@@ -68,9 +69,11 @@ std::string serialize_header(const HttpResponse& response, bool keeps_alive,
   }
   if (response.status == 204 || response.status == 304) return text + "\r\n";
   text += fmt::format("Content-Type: {}\r\n", response.content_type);
-  if (response.chunk_source)
-    return text +
+  if (response.chunk_source) {
+    // Otherwise nginx delays chunks until they fill its buffer.
+    return text + "X-Accel-Buffering: no\r\n" +
            (allows_chunks ? "Transfer-Encoding: chunked\r\n\r\n" : "\r\n");
+  }
   return text + fmt::format("Content-Length: {}\r\n\r\n", response.body.size());
 }
 
@@ -286,6 +289,17 @@ class Connection : public std::enable_shared_from_this<Connection> {
         parser_->get()[http::field::user_agent].starts_with("Telegraf/")) {
       response.status = 500;
     }
+    // An EventSource gives up after any error status, but reconnects after an
+    // empty stream.
+    const std::string_view accepted_type = parser_->get()[http::field::accept];
+    if (response.status == 503 && parser_->get().method() == http::verb::get &&
+        accepted_type.starts_with(kEventStreamType)) {
+      response = {.content_type = kEventStreamType, .body = "retry: 500\n\n"};
+    }
+    has_zstd_chunks_ = response.content_type == "application/zstd";
+    is_end_marker_due_ =
+        response.chunk_source && has_end_marker_parameter(accepted_type);
+    if (is_end_marker_due_) response.content_type += kEndMarkerParameter;
     // Otherwise the end of the connection ends a streamed body; RFC 9112, 6.1.
     allows_chunks_ = parser_->get().version() >= 11;
     is_keep_alive_ = (allows_chunks_ || !response.chunk_source) &&
@@ -301,16 +315,25 @@ class Connection : public std::enable_shared_from_this<Connection> {
                         &Connection::finish_response);
     }
     chunk_source_ = std::move(response.chunk_source);
-    has_zstd_chunks_ = response.content_type == "application/zstd";
+    set_reset_on_close(true);
     if (response.body.empty()) {
       return write_text(std::move(header), {}, &Connection::request_chunk);
     }
     write_chunk(std::move(header), std::move(response.body));
   }
 
+  // Without chunks, only a reset shows that a body is incomplete. The kernel
+  // sends it even if this process is killed.
+  void set_reset_on_close(bool is_enabled) {
+    if (allows_chunks_) return;
+    error_code ignored;
+    stream_.socket().set_option(tcp::socket::linger(is_enabled, 0), ignored);
+  }
+
   void request_chunk() {
     chunk_source_(
         [self = shared_from_this()](absl::StatusOr<std::string> chunk) {
+          if (chunk.ok() && chunk->empty()) return self->end_chunks();
           if (chunk.ok()) return self->write_chunk({}, *std::move(chunk));
           spdlog::warn("aborted a streamed response: {}",
                        chunk.status().ToString());
@@ -319,14 +342,31 @@ class Connection : public std::enable_shared_from_this<Connection> {
           std::string line = create_error_response(chunk.status()).body;
           if (self->has_zstd_chunks_) line = compress_bytes(line);
           self->is_keep_alive_ = false;
-          self->write_chunk({}, std::move(line), /*is_last=*/true);
+          self->write_chunk({}, std::move(line), &Connection::abort_response);
         });
   }
 
+  void end_chunks() {
+    if (std::exchange(is_end_marker_due_, false)) {
+      std::string marker(kEndMarker);
+      if (has_zstd_chunks_) marker = compress_bytes(marker);
+      return write_chunk({}, std::move(marker), &Connection::end_chunks);
+    }
+    write_chunk({}, {}, &Connection::finish_chunks);
+  }
+
+  void finish_chunks() {
+    set_reset_on_close(false);
+    finish_response();
+  }
+
+  // Without a further operation, this connection is destroyed and reset.
+  void abort_response() {
+    if (allows_chunks_) finish_response();
+  }
+
   void write_chunk(std::string prefix, std::string chunk,
-                   bool is_last = false) {
-    const Step next = is_last || chunk.empty() ? &Connection::finish_response
-                                               : &Connection::request_chunk;
+                   Step next = &Connection::request_chunk) {
     if (allows_chunks_) {
       prefix += fmt::format("{:x}\r\n", chunk.size());
       chunk += "\r\n";
@@ -383,6 +423,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   bool allows_chunks_ = false;
   ChunkSource chunk_source_;
   bool has_zstd_chunks_ = false;
+  bool is_end_marker_due_ = false;
   std::array<std::string, 2> output_;
 };
 

@@ -60,6 +60,13 @@ class HttpServerTest : public testing::Test, public RequestDispatcher {
     HttpResponse response{.body = request.body};
     if (request.path == "/stream") {
       response = {.body = "a", .chunk_source = create_chunk_source("")};
+    } else if (request.path == "/endless") {
+      response.body = "a";
+      response.chunk_source = [this](Callback<std::string> done) {
+        pending_chunk_ = std::move(done);
+      };
+    } else if (request.path == "/proxied") {
+      response = {.content_type = "text/plain; end-marker=true", .body = "a{"};
     } else if (request.path == "/cancelled") {
       response.body = request.is_cancelled() ? "true" : "false";
     } else if (request.path == "/aborted") {
@@ -73,7 +80,9 @@ class HttpServerTest : public testing::Test, public RequestDispatcher {
   }
 
   // Sends `text` and returns all that arrives until the connection closes.
-  std::string exchange_text(const std::string& text) const {
+  std::string exchange_text(
+      const std::string& text,
+      boost::system::error_code* last_error = nullptr) const {
     asio::io_context client_context;
     asio::ip::tcp::socket socket(client_context);
     socket.connect({asio::ip::address_v4::loopback(), port_});
@@ -82,6 +91,7 @@ class HttpServerTest : public testing::Test, public RequestDispatcher {
     std::string response;
     boost::system::error_code end_of_stream;
     asio::read(socket, asio::dynamic_buffer(response), end_of_stream);
+    if (last_error != nullptr) *last_error = end_of_stream;
     return response;
   }
 
@@ -90,6 +100,7 @@ class HttpServerTest : public testing::Test, public RequestDispatcher {
   HttpServer server_{io_context_, *this};
   std::uint16_t port_ = 0;
   std::thread thread_;
+  Callback<std::string> pending_chunk_;
 };
 
 TEST_F(HttpServerTest, AnswersPipelinedRequestsInOrder) {
@@ -151,6 +162,48 @@ TEST_F(HttpServerTest, ClientDetectsAnAbortedStream) {
   EXPECT_EQ(client.send_request("GET", "/stream")->body, "ab");
   EXPECT_TRUE(absl::IsUnavailable(client.stream_body(
       "/aborted", [](std::string_view) { return absl::OkStatus(); })));
+}
+
+TEST_F(HttpServerTest, ClientReceivesAChunkBeforeTheNextOneExists) {
+  EXPECT_TRUE(absl::IsCancelled(
+      create_client().stream_body("/endless", [](std::string_view piece) {
+        return piece == "a" ? absl::CancelledError() : absl::OkStatus();
+      })));
+}
+
+TEST_F(HttpServerTest, ClientRequiresAndRemovesTheEndMarker) {
+  std::string body;
+  const auto append_piece = [&](std::string_view piece) {
+    body += piece;
+    return absl::OkStatus();
+  };
+
+  EXPECT_THAT(exchange_text("GET /stream HTTP/1.0\r\n"
+                            "Accept: */*; end-marker=true\r\n\r\n"),
+              EndsWith("\r\n\r\nab{\"end\":true}\n"));
+  EXPECT_TRUE(create_client().stream_body("/stream", append_piece).ok());
+  EXPECT_EQ(body, "ab");
+  EXPECT_TRUE(absl::IsUnavailable(
+      create_client().stream_body("/proxied", append_piece)));
+}
+
+TEST_F(HttpServerTest, AbortedStreamWithoutChunksResetsItsConnection) {
+  boost::system::error_code error;
+
+  exchange_text("GET /stream HTTP/1.0\r\n\r\n", &error);
+  EXPECT_EQ(error, asio::error::eof);
+  exchange_text("GET /aborted HTTP/1.0\r\n\r\n", &error);
+  EXPECT_EQ(error, asio::error::connection_reset);
+}
+
+TEST_F(HttpServerTest, EventSourceGetsAnEmptyStreamInsteadOf503) {
+  const std::string rest =
+      " /dropped HTTP/1.1\r\nAccept: text/event-stream\r\n\r\n";
+
+  EXPECT_THAT(
+      exchange_text("GET" + rest),
+      testing::AllOf(StartsWith("HTTP/1.1 200"), EndsWith("retry: 500\n\n")));
+  EXPECT_THAT(exchange_text("POST" + rest), StartsWith("HTTP/1.1 503"));
 }
 
 }  // namespace

@@ -18,7 +18,6 @@ constexpr std::ptrdiff_t kChunkEventCount = 4096;
 constexpr std::size_t kMinWorkerEventCount = 512;
 constexpr int kMaxWindowAttemptCount = 10;
 constexpr Duration kWindowRetryDelay = 200 * kMillisecond;
-constexpr char kEventStreamType[] = "text/event-stream";
 
 // One response. It holds one window, and reads the next only when its client
 // has received that, so a slow client delays nothing else.
@@ -154,21 +153,8 @@ class EventStream : public std::enable_shared_from_this<EventStream> {
   bool has_started_ = false;
 };
 
-// An EventSource gives up after any error status, but reconnects after an empty
-// stream.
-Responder replace_unavailable_response(const Responder& responder) {
-  return Responder(
-      [responder](HttpResponse response) {
-        if (response.status == 503)
-          response = {.content_type = kEventStreamType,
-                      .body = "retry: 500\n\n"};
-        responder.send_response(std::move(response));
-      },
-      *responder.get_client());
-}
-
 absl::Status get_events(ApiContext& context, EventFollower& follower,
-                        HttpRequest& request, Responder responder) {
+                        HttpRequest& request, const Responder& responder) {
   EventFormat format = {.cluster_id =
                             context.service.get_genesis().cluster_id()};
   format.is_event_stream = request.find_header("accept").value_or("").find(
@@ -193,14 +179,15 @@ absl::Status get_events(ApiContext& context, EventFollower& follower,
                               parse_event_cursor(format.cluster_id, *text));
     request.query["from"] = format_time(cursor->time);
   }
-  if (format.is_event_stream)
-    responder = replace_unavailable_response(responder);
-  const absl::Status status = confirm_interval(
+  return confirm_interval(
       context, request, follows ? 0 : kDefaultEventInterval, responder,
       [=, &context, &follower](Interval interval) {
         if (format.object) {
+          // The object of a resumed stream may have been removed or renamed.
           TWINWARP_RETURN_IF_ERROR(
-              resolve_object(context, *format.object, interval).status());
+              resolve_object(context, *format.object,
+                             {cursor ? kMinTime : interval.from, interval.to})
+                  .status());
         }
         std::make_shared<EventStream>(
             context, follower, format,
@@ -211,8 +198,6 @@ absl::Status get_events(ApiContext& context, EventFollower& follower,
             ->start_response(responder);
         return absl::OkStatus();
       });
-  if (!status.ok()) responder.send_error(status);
-  return absl::OkStatus();
 }
 
 }  // namespace

@@ -12,6 +12,7 @@
 #include "base/record_codec.h"
 #include "base/time_text.h"
 #include "client/reading_json.h"
+#include "client/stream_framing.h"
 #include "history/codec.h"
 #include "http/request_parsing.h"
 #include "plant/definition/sensors.h"
@@ -28,6 +29,7 @@ constexpr Duration kKibibyteTransferDuration = 8 * kMicrosecond;
 constexpr int kExportCompressionLevel = 1;
 constexpr int kMaxAttemptCount = 10;
 constexpr Duration kRetryDelay = 200 * kMillisecond;
+constexpr Duration kExportHeartbeatInterval = kSecond;
 
 char* write_text(std::string_view text, char* output) {
   return std::copy(text.begin(), text.end(), output);
@@ -145,6 +147,8 @@ absl::StatusOr<ExportSelection> parse_export_selection(
                                request.find_query("object"), interval));
   selection.is_compressed = compression.has_value();
   selection.is_protobuf = format == "protobuf";
+  selection.has_heartbeats =
+      has_end_marker_parameter(request.find_header("accept").value_or(""));
   return selection;
 }
 
@@ -214,7 +218,20 @@ void ReadingExport::start_response(const Responder& responder) {
 void ReadingExport::send_window(std::vector<Reading> readings,
                                 const Callback<std::string>& done) {
   readings_ = std::move(readings);
-  read_chunk(done);
+  readings_.empty() ? skip_chunk(done) : read_chunk(done);
+}
+
+void ReadingExport::skip_chunk(const Callback<std::string>& done) {
+  const Time now = context_.clock.get_monotonic_time();
+  if (!selection_.has_heartbeats ||
+      now < heartbeat_time_ + kExportHeartbeatInterval) {
+    return read_chunk(done);
+  }
+  heartbeat_time_ = now;
+  has_started_ = true;
+  std::string heartbeat = selection_.is_protobuf ? "" : "\n";
+  if (selection_.is_protobuf) append_sized_bytes(heartbeat, "");
+  done(selection_.is_compressed ? compress_bytes(heartbeat) : heartbeat);
 }
 
 void ReadingExport::retry_window(const absl::Status& error, int attempt,
@@ -252,7 +269,7 @@ void ReadingExport::read_chunk(const Callback<std::string>& done) {
         self->context_.service.get_query_service()
             .get_plant_scheduler()
             .charge_time(std::ssize(lines) * kKibibyteTransferDuration / 1024);
-        lines.empty() ? self->read_chunk(done) : done(std::move(lines));
+        lines.empty() ? self->skip_chunk(done) : done(std::move(lines));
       });
   has_started_ = true;
 }

@@ -42,6 +42,8 @@ struct ExportSelection {
   std::string object_name;
   bool is_compressed = false;
   bool is_protobuf = false;
+  // See client/stream_framing.h.
+  bool has_heartbeats = false;
 };
 
 // From the query parameters "sensor", "object", "compression" and "format".
@@ -83,6 +85,8 @@ class ReadingExport : public std::enable_shared_from_this<ReadingExport> {
 
  private:
   void read_chunk(const Callback<std::string>& done);
+  // Continues after an empty chunk, with a heartbeat if one is due.
+  void skip_chunk(const Callback<std::string>& done);
 
   ApiContext& context_;
   const ExportSelection selection_;
@@ -91,6 +95,8 @@ class ReadingExport : public std::enable_shared_from_this<ReadingExport> {
   // The first of readings_ that has not been sent.
   std::size_t offset_ = 0;
   bool has_started_ = false;
+  // Monotonic.
+  Time heartbeat_time_ = context_.clock.get_monotonic_time();
 };
 
 }  // namespace twinwarp

@@ -218,3 +218,27 @@ def test_refuses_invalid_requests_and_outdated_cursors(start_cluster, tmp_path):
     restore_cluster(cluster, tmp_path / "backup")
     response = cluster.send_until_decided("GET", f"/v1/events?cursor={cursor}")
     assert response.status == 410 and b"restored" in response.body
+
+
+def test_command_follows_a_quiet_plant(start_cluster, tmp_path):
+    cluster = start_cluster(plant=create_plant(), node_count=1)
+    path = tmp_path / "output"
+    command = (BINARY, "events", "--url", cluster.url, "--types", "alarm")
+    with run_consumer(path, *command, "--follow"):
+        wait_until(path.read_text)
+        commit_reading(cluster, "weld.fault", 1)
+        end = cluster.get_commit_point()
+        events = wait_for_events(lambda: parse_lines(path.read_text()), end)
+    assert [(x["sensor"], x["active"]) for x in events] == [("weld.fault", True)]
+    # Both clients ask for markers, and drop them.
+    assert parse_lines(run_twinwarp(*command[1:]).stdout) == events
+    with twinwarp.Client(cluster.url) as client:
+        assert list(client.iterate_events(types=["alarm"])) == events
+
+
+def test_cursor_stays_valid_after_its_object_is_removed(start_cluster):
+    cluster = start_cluster(plant=create_plant(), node_count=1)
+    end = apply_plant(cluster, create_plant(has_belt=False)) + SECOND
+    cluster.wait_for_commit(end)
+    cursor = read_events(cluster, f"to={end}")[-1]["cursor"]
+    assert read_events(cluster, f"cursor={cursor}&object=belt") == []
