@@ -15,14 +15,60 @@ namespace {
 
 constexpr std::size_t kMaxQuotedBytes = 80;
 
-// The parser does not recurse, but copying and printing a document do.
-bool exceeds_depth(const nlohmann::json& value, int max_depth) {
-  if (!value.is_structured()) return false;
-  return max_depth == 0 ||
-         std::any_of(value.begin(), value.end(), [&](const auto& child) {
-           return exceeds_depth(child, max_depth - 1);
-         });
-}
+// Checks the size of a document before it is built, which takes up to 50 times
+// the memory of its text. Copying and printing it recurse.
+class JsonSizeChecker : public nlohmann::json::json_sax_t {
+ public:
+  const absl::Status& get_status() const { return status_; }
+
+  bool null() override { return add_value(); }
+  bool boolean(bool /*value*/) override { return add_value(); }
+  bool number_integer(number_integer_t /*value*/) override {
+    return add_value();
+  }
+  bool number_unsigned(number_unsigned_t /*value*/) override {
+    return add_value();
+  }
+  bool number_float(number_float_t /*value*/,
+                    const string_t& /*text*/) override {
+    return add_value();
+  }
+  bool string(string_t& /*value*/) override { return add_value(); }
+  bool binary(binary_t& /*value*/) override { return add_value(); }
+  bool key(string_t& /*name*/) override { return true; }
+  bool start_object(std::size_t size) override { return start_array(size); }
+  bool end_object() override { return end_array(); }
+  bool start_array(std::size_t /*size*/) override {
+    if (++depth_ > kMaxJsonDepth) status_ = create_depth_error();
+    return add_value();
+  }
+  bool end_array() override {
+    --depth_;
+    return true;
+  }
+  bool parse_error(std::size_t /*position*/, const std::string& /*token*/,
+                   const nlohmann::json::exception& error) override {
+    const std::string_view message = error.what();
+    // The message starts with an identifier in brackets.
+    status_ = absl::InvalidArgumentError(
+        fmt::format("body is not valid JSON: {:.300}",
+                    message.substr(message.find(']') + 2)));
+    return false;
+  }
+
+ private:
+  bool add_value() {
+    if (++value_count_ > kMaxJsonValueCount) {
+      status_ = absl::InvalidArgumentError(fmt::format(
+          "body exceeds the limit of {} JSON values", kMaxJsonValueCount));
+    }
+    return status_.ok();
+  }
+
+  int depth_ = 0;
+  std::size_t value_count_ = 0;
+  absl::Status status_;
+};
 
 // Requires: `text` has only valid percent escapes.
 std::string decode_query_text(const std::string& text) {
@@ -66,19 +112,12 @@ absl::Status parse_target(std::string_view target, HttpRequest& request) {
 }
 
 absl::StatusOr<nlohmann::json> parse_json_object(std::string_view body) {
-  try {
-    auto document = nlohmann::json::parse(body);
-    if (exceeds_depth(document, kMaxJsonDepth)) return create_depth_error();
-    if (document.is_object()) return document;
-    return absl::InvalidArgumentError(
-        fmt::format("body={} must be a JSON object", quote_text(body)));
-  } catch (const nlohmann::json::exception& error) {
-    const std::string_view message = error.what();
-    // The message starts with an identifier in brackets.
-    return absl::InvalidArgumentError(
-        fmt::format("body is not valid JSON: {:.300}",
-                    message.substr(message.find(']') + 2)));
-  }
+  JsonSizeChecker checker;
+  if (!nlohmann::json::sax_parse(body, &checker)) return checker.get_status();
+  auto document = nlohmann::json::parse(body);
+  if (document.is_object()) return document;
+  return absl::InvalidArgumentError(
+      fmt::format("body={} must be a JSON object", quote_text(body)));
 }
 
 absl::Status check_known_fields(

@@ -32,7 +32,11 @@ absl::Status parse_target(std::string_view target, HttpRequest& request);
 
 absl::Status create_depth_error();
 
-// Parses a JSON object nested at most kMaxJsonDepth deep.
+// Above that of the largest inventory.
+inline constexpr std::size_t kMaxJsonValueCount = 500'000;
+
+// Parses a JSON object nested at most kMaxJsonDepth deep, with at most
+// kMaxJsonValueCount values.
 absl::StatusOr<nlohmann::json> parse_json_object(std::string_view body);
 
 // Fails if `object` has a field that is not in `known_fields`.

@@ -66,6 +66,16 @@ TEST(RequestParsingTest, AcceptsNestingUpToTheLimit) {
   }
 }
 
+TEST(RequestParsingTest, RefusesAnOversizedDocumentBeforeItsEnd) {
+  EXPECT_EQ(parse_json_object(std::string(1000, '[')).status(),
+            create_depth_error());
+  std::string body = "{\"a\":[";
+  for (std::size_t count = 3; count < kMaxJsonValueCount; ++count) body += "0,";
+  EXPECT_TRUE(parse_json_object(body + "0]}").ok());
+  EXPECT_THAT(parse_json_object(body + "0,0,").status().ToString(),
+              HasSubstr("exceeds the limit of 500000 JSON values"));
+}
+
 TEST(RequestParsingTest, ShortensAndEscapesQuotedText) {
   EXPECT_EQ(quote_text("a\"\n\xff"), "\"a\\\"\\n\xEF\xBF\xBD\"");
   EXPECT_THAT(quote_text(std::string(5000, 'x')),

@@ -5,6 +5,7 @@
 #include "api/admin/change_routes.h"
 #include "api/admin/sustainability.h"
 #include "api/orders/json_body.h"
+#include "api/orders/table_memory.h"
 #include "api/routes.h"
 #include "formats/csv/inventory_csv.h"
 #include "http/request_parsing.h"
@@ -13,13 +14,16 @@ namespace twinwarp {
 namespace {
 
 constexpr std::size_t kMaxInventoryBodyBytes = 8 << 20;
+// A row has its label and its object's name, of up to 220 bytes each.
+constexpr std::size_t kMaxInventoryRowBytes = 640;
 
 struct InventoryRequest {
   // Has the member "time" if the request does.
   nlohmann::json fields = nlohmann::json::object();
   std::vector<plant::InventoryRow> rows;
+  Quota::Reservation reservation;
 };
-using SharedInventory = std::shared_ptr<const InventoryRequest>;
+using SharedInventory = std::shared_ptr<InventoryRequest>;
 
 absl::StatusOr<SharedInventory> parse_inventory_request(
     std::string_view text, std::optional<Time> query_time) {
@@ -38,7 +42,7 @@ absl::StatusOr<SharedInventory> parse_inventory_request(
     return absl::InvalidArgumentError(
         "time: is given both in the query and in the body");
   }
-  return std::make_shared<const InventoryRequest>(std::move(request));
+  return std::make_shared<InventoryRequest>(std::move(request));
 }
 
 absl::StatusOr<plant::InventoryReadings> convert_live_inventory(
@@ -90,16 +94,24 @@ absl::Status load_inventory_version(ApiContext& context,
   return absl::OkStatus();
 }
 
-absl::Status post_inventory(ApiContext& context, HttpRequest& request,
-                            const Responder& responder) {
+absl::Status post_inventory(ApiContext& context,
+                            const std::shared_ptr<Quota>& quota,
+                            HttpRequest& request, const Responder& responder) {
   TWINWARP_ASSIGN_OR_RETURN(const std::optional<Time> time,
                             parse_time_parameter(request, "time"));
+  // A row takes at least two bytes of the body.
+  const std::size_t max_row_count =
+      std::min(request.body.size() / 2, plant::kMaxInventoryRowCount);
+  TWINWARP_ASSIGN_OR_RETURN(
+      const Quota::Reservation reservation,
+      reserve_table_memory(*quota, max_row_count * kMaxInventoryRowBytes));
   context.workers.run_task(
       [body = std::move(request.body), time] {
         return parse_inventory_request(body, time);
       },
       responder.on_result<SharedInventory>(
-          [&context, responder](const SharedInventory& inventory) {
+          [&context, responder, reservation](const SharedInventory& inventory) {
+            inventory->reservation = reservation;
             const absl::Status status =
                 load_inventory_version(context, inventory, responder);
             if (!status.ok()) responder.send_error(status);
@@ -110,12 +122,15 @@ absl::Status post_inventory(ApiContext& context, HttpRequest& request,
 }  // namespace
 
 void add_inventory_routes(ApiContext& context) {
-  context.router.add_route({.method = "POST",
-                            .pattern = "/v1/inventory",
-                            .role = Role::kIngest,
-                            .query_parameters = {"time"},
-                            .max_body_bytes = kMaxInventoryBodyBytes,
-                            .handler = bind_context(context, post_inventory)});
+  context.router.add_route(
+      {.method = "POST",
+       .pattern = "/v1/inventory",
+       .role = Role::kIngest,
+       .query_parameters = {"time"},
+       .max_body_bytes = kMaxInventoryBodyBytes,
+       .handler =
+           std::bind_front(post_inventory, std::ref(context),
+                           std::make_shared<Quota>(kMaxPendingTableBytes))});
 }
 
 }  // namespace twinwarp

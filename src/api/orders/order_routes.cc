@@ -5,6 +5,7 @@
 
 #include "api/orders/json_body.h"
 #include "api/orders/order_list.h"
+#include "api/orders/table_memory.h"
 #include "api/routes.h"
 #include "base/record_codec.h"
 #include "formats/csv/order_csv.h"
@@ -119,14 +120,19 @@ absl::StatusOr<ConvertedOrders> convert_order_request(
   return orders;
 }
 
-absl::Status post_orders(ApiContext& context, HttpRequest& request,
-                         const Responder& responder) {
+absl::Status post_orders(ApiContext& context,
+                         const std::shared_ptr<Quota>& quota,
+                         HttpRequest& request, const Responder& responder) {
   TWINWARP_ASSIGN_OR_RETURN(const Time now, context.service.get_cluster_time());
+  // The callback and the task each have a copy of the body.
+  TWINWARP_ASSIGN_OR_RETURN(
+      const Quota::Reservation reservation,
+      reserve_table_memory(*quota, 2 * request.body.size()));
   const auto convert_body =
-      [&context, responder,
+      [&context, responder, reservation,
        body = std::move(request.body)](const SharedPlantVersion& version) {
         context.workers.run_task(
-            [version, body] {
+            [version, body, reservation] {
               return convert_order_request(version->get_definition(), body);
             },
             responder.on_result<ConvertedOrders>(
@@ -144,11 +150,14 @@ absl::Status post_orders(ApiContext& context, HttpRequest& request,
 
 void add_order_routes(ApiContext& context) {
   add_whole_plant_route(context, "orders", collect_orders, render_orders);
-  context.router.add_route({.method = "POST",
-                            .pattern = "/v1/orders",
-                            .role = Role::kIngest,
-                            .max_body_bytes = kMaxOrderBodyBytes,
-                            .handler = bind_context(context, post_orders)});
+  context.router.add_route(
+      {.method = "POST",
+       .pattern = "/v1/orders",
+       .role = Role::kIngest,
+       .max_body_bytes = kMaxOrderBodyBytes,
+       .handler =
+           std::bind_front(post_orders, std::ref(context),
+                           std::make_shared<Quota>(kMaxPendingTableBytes))});
 }
 
 }  // namespace twinwarp

@@ -13,26 +13,6 @@ namespace {
 constexpr auto kTimeUnits =
     std::to_array<std::string_view>({"s", "ms", "us", "ns"});
 
-// Accepts "UTC", "UTC+01:00" and "Europe/Berlin".
-std::optional<absl::TimeZone> parse_time_zone(const std::string& text) {
-  static const RE2 kOffsetPattern(
-      R"((?i)(?:UTC|GMT)(?: ?([+-])(\d\d?)(?::?(\d\d))?)?)");
-  static const RE2 kNamePattern(R"([A-Z]\w+(/[A-Z][\w-]+)+)");
-  std::string sign;
-  std::string hours;
-  std::string minutes;
-  if (RE2::FullMatch(text, kOffsetPattern, &sign, &hours, &minutes)) {
-    const int seconds = parse_exact_number<int>(hours).value_or(0) * 3600 +
-                        parse_exact_number<int>(minutes).value_or(0) * 60;
-    return absl::FixedTimeZone(sign == "-" ? -seconds : seconds);
-  }
-  absl::TimeZone zone;
-  if (RE2::FullMatch(text, kNamePattern) && absl::LoadTimeZone(text, &zone)) {
-    return zone;
-  }
-  return std::nullopt;
-}
-
 class LayoutFinder {
  public:
   LayoutFinder(const CsvHeader& header, const FieldOptions& fields)
@@ -179,6 +159,25 @@ bool CsvLayout::has_role(std::size_t column) const {
          column == value || column == sequence ||
          std::ranges::count(qualities, column, &QualityColumn::column) > 0 ||
          std::ranges::count(tags, column) > 0;
+}
+
+std::optional<absl::TimeZone> parse_time_zone(const std::string& text) {
+  static const RE2 kOffsetPattern(
+      R"((?i)(?:UTC|GMT)(?: ?([+-])(\d\d?)(?::?(\d\d))?)?)");
+  static const RE2 kNamePattern(R"([A-Z]\w+(/[A-Z][\w-]+)+)");
+  std::string sign;
+  std::string hours;
+  std::string minutes;
+  if (RE2::FullMatch(text, kOffsetPattern, &sign, &hours, &minutes)) {
+    const int seconds = parse_exact_number<int>(hours).value_or(0) * 3600 +
+                        parse_exact_number<int>(minutes).value_or(0) * 60;
+    return absl::FixedTimeZone(sign == "-" ? -seconds : seconds);
+  }
+  absl::TimeZone zone;
+  if (RE2::FullMatch(text, kNamePattern) && absl::LoadTimeZone(text, &zone)) {
+    return zone;
+  }
+  return std::nullopt;
 }
 
 std::string_view get_name_without_unit(const CsvHeader& header,

@@ -69,4 +69,7 @@ std::string_view get_name_without_unit(const CsvHeader& header,
 // Call this for each cell of `quality` before its codes are used.
 void infer_convention(std::string_view cell, QualityColumn& quality);
 
+// Accepts "UTC", "UTC+01:00" and "Europe/Berlin".
+std::optional<absl::TimeZone> parse_time_zone(const std::string& text);
+
 }  // namespace twinwarp

@@ -35,12 +35,15 @@ std::string_view consume_csv_line(std::string_view& text) {
 
 // Returns the first line of `text` as a row without quotation marks, and
 // removes it from `text`.
-CsvRow consume_unquoted_row(std::string_view& text, char separator);
+CsvRow consume_unquoted_row(std::string_view& text, const CsvHeader& header);
 
 // Collects the callbacks of libcsv into rows.
 struct RowParser {
   static void add_cell(void* data, std::size_t size, void* context) {
-    static_cast<RowParser*>(context)->row.cells.emplace_back(
+    RowParser& self = *static_cast<RowParser*>(context);
+    // One further cell shows that the row exceeds the limit.
+    if (self.row.cells.size() > self.max_column_count) return;
+    self.row.cells.emplace_back(
         trim_spaces({static_cast<const char*>(data), size}));
   }
 
@@ -57,7 +60,8 @@ struct RowParser {
     self.remaining_text = self.unparsed_text;
     if (is_second_half_of_crlf) return;
     while (!cells.empty() && cells.back().empty()) cells.pop_back();
-    if (!cells.empty()) self.handle_row(self.row);
+    if (!cells.empty() || self.row.column_count > self.max_column_count)
+      self.handle_row(self.row);
     cells.clear();
     ++self.row.number;
   }
@@ -77,7 +81,7 @@ struct RowParser {
     }
     std::size_t valid_count = 0;
     while (!text.empty() && valid_count < 2) {
-      if (header->is_valid_row(consume_unquoted_row(text, header->separator)))
+      if (header->is_valid_row(consume_unquoted_row(text, *header)))
         ++valid_count;
     }
     if (valid_count == 0) return false;
@@ -88,6 +92,7 @@ struct RowParser {
 
   const std::function<void(CsvRow&)>& handle_row;
   const CsvHeader* header;
+  std::size_t max_column_count;
   CsvRow row;
   // From the start of `row`.
   std::string_view remaining_text;
@@ -109,15 +114,16 @@ struct InvalidRow {
 // Stops after the row `last_number`, at a row with invalid quoting, or at an
 // ambiguous row of the table with `header`.
 std::optional<InvalidRow> parse_rows(
-    std::string_view text, char separator, std::size_t last_number,
-    const std::function<void(CsvRow&)>& handle_row,
+    std::string_view text, char separator, std::size_t max_column_count,
+    std::size_t last_number, const std::function<void(CsvRow&)>& handle_row,
     std::size_t first_number = 1, const CsvHeader* header = nullptr) {
   if (text.starts_with(kByteOrderMark)) text.remove_prefix(3);
   csv_parser parser{};
   csv_init(&parser, CSV_REPALL_NL | CSV_STRICT | CSV_STRICT_FINI);
   csv_set_delim(&parser, separator);
   csv_set_blk_size(&parser, std::max(kChunkSize, text.size() / 16));
-  RowParser rows{handle_row, header, {.number = first_number}, text};
+  RowParser rows{
+      handle_row, header, max_column_count, {.number = first_number}, text};
   bool is_valid = true;
   while (is_valid && !text.empty() && rows.row.number <= last_number) {
     const std::string_view line = consume_csv_line(text);
@@ -138,13 +144,18 @@ std::optional<InvalidRow> parse_rows(
   return InvalidRow{rows.row.number, false, first_line, rows.remaining_text};
 }
 
-CsvRow consume_unquoted_row(std::string_view& text, char separator) {
+CsvRow consume_unquoted_row(std::string_view& text, const CsvHeader& header) {
   std::string line(consume_csv_line(text));
   std::erase(line, '"');
   CsvRow result;
-  parse_rows(line, separator, SIZE_MAX,
+  parse_rows(line, header.separator, header.max_column_count, SIZE_MAX,
              [&](const CsvRow& row) { result = row; });
   return result;
+}
+
+absl::Status create_width_error(const CsvRow& row, std::size_t limit) {
+  return absl::InvalidArgumentError(fmt::format(
+      "row {}: exceeds the limit of {} columns", row.number, limit));
 }
 
 // Returns `text` without separators between groups of three digits and with a
@@ -195,7 +206,8 @@ std::string normalize_signs(std::string_view cell) {
 std::optional<std::size_t> CsvHeader::find_column(
     std::initializer_list<std::string_view> expected_names) const {
   for (const std::string_view name : expected_names) {
-    const auto match = std::find(names.begin(), names.end(), name);
+    const auto match =
+        std::ranges::find(names, remove_separators(name), remove_separators);
     if (match != names.end()) return match - names.begin();
   }
   return std::nullopt;
@@ -255,6 +267,14 @@ std::string normalize_name(std::string_view text) {
   return name;
 }
 
+std::string remove_separators(std::string_view name) {
+  std::string result(name);
+  std::erase_if(result, [](char character) {
+    return character == '_' || character == '.' || character == '/';
+  });
+  return result;
+}
+
 CsvHeader create_csv_header(const CsvRow& row, char separator) {
   CsvHeader header{.row = row, .separator = separator};
   for (const std::string& cell : row.cells) {
@@ -276,25 +296,34 @@ CsvHeader create_csv_header(const CsvRow& row, char separator) {
 absl::StatusOr<CsvHeader> find_csv_header(
     std::string_view text,
     const std::function<bool(const CsvHeader&)>& is_header,
-    std::string_view expectation) {
+    std::string_view expectation, std::size_t max_column_count) {
   if (text.find('\0') != std::string_view::npos ||
       !simdjson::validate_utf8(text)) {
     return absl::InvalidArgumentError(
         "the file is not UTF-8 text; save it as \"CSV UTF-8\"");
   }
   std::optional<CsvHeader> best;
+  absl::Status width_error;
   for (const char separator : {',', ';', '\t', '|'}) {
-    parse_rows(text, separator, kMaxHeaderRowNumber, [&](const CsvRow& row) {
-      if (row.number > (best ? best->row.number : kMaxHeaderRowNumber)) return;
-      if (best && row.number == best->row.number &&
-          row.cells.size() <= best->row.cells.size()) {
-        return;
-      }
-      CsvHeader header = create_csv_header(row, separator);
-      if (is_header(header)) best = std::move(header);
-    });
+    parse_rows(
+        text, separator, max_column_count, kMaxHeaderRowNumber,
+        [&](const CsvRow& row) {
+          if (row.column_count > max_column_count)
+            return width_error.Update(
+                create_width_error(row, max_column_count));
+          if (row.number > (best ? best->row.number : kMaxHeaderRowNumber))
+            return;
+          if (best && row.number == best->row.number &&
+              row.cells.size() <= best->row.cells.size()) {
+            return;
+          }
+          CsvHeader header = create_csv_header(row, separator);
+          header.max_column_count = max_column_count;
+          if (is_header(header)) best = std::move(header);
+        });
   }
   if (best) return *std::move(best);
+  if (!width_error.ok()) return width_error;
   return absl::NotFoundError(
       fmt::format("none of the first {} rows is a header with {}",
                   kMaxHeaderRowNumber, expectation));
@@ -304,8 +333,12 @@ absl::Status read_csv_rows(
     std::string_view text, const CsvHeader& header,
     const std::function<void(CsvRow&)>& handle_row, std::size_t* skipped_count,
     const std::function<void(const InvalidCsvRow&)>& handle_invalid_row) {
+  absl::Status width_error;
   const auto select_row = [&](CsvRow& row) {
-    if (row.number > header.row.number && row.cells != header.row.cells) {
+    if (row.column_count > header.max_column_count) {
+      width_error.Update(create_width_error(row, header.max_column_count));
+    } else if (row.number > header.row.number &&
+               row.cells != header.row.cells) {
       handle_row(row);
     } else if (skipped_count != nullptr && (row.number != header.row.number ||
                                             row.cells != header.row.cells)) {
@@ -314,8 +347,8 @@ absl::Status read_csv_rows(
   };
   std::size_t first_number = 1;
   while (const auto invalid_row =
-             parse_rows(text, header.separator, SIZE_MAX, select_row,
-                        first_number, &header)) {
+             parse_rows(text, header.separator, header.max_column_count,
+                        SIZE_MAX, select_row, first_number, &header)) {
     const std::string reason =
         invalid_row->is_ambiguous
             ? fmt::format(
@@ -328,7 +361,7 @@ absl::Status read_csv_rows(
          ++first_number) {
       InvalidCsvRow result{
           fmt::format("row {}: a quotation mark {}", first_number, reason),
-          consume_unquoted_row(lines, header.separator)};
+          consume_unquoted_row(lines, header)};
       if (!handle_invalid_row || first_number <= header.row.number)
         return absl::InvalidArgumentError(result.message);
       result.unquoted_row.number = first_number;
@@ -336,7 +369,7 @@ absl::Status read_csv_rows(
     }
     text = invalid_row->next_text;
   }
-  return absl::OkStatus();
+  return width_error;
 }
 
 NumberFormat::NumberFormat(std::string_view decimal_separator)

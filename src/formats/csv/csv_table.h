@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 #include <functional>
 #include <optional>
 #include <string>
@@ -30,7 +31,7 @@ struct CsvRow {
 
 struct CsvHeader {
   // Returns the first column whose normalized name is one of `names`, which are
-  // in order of preference.
+  // in order of preference. Separators between words do not count.
   std::optional<std::size_t> find_column(
       std::initializer_list<std::string_view> names) const;
 
@@ -46,6 +47,8 @@ struct CsvHeader {
   // For each cell: the text in brackets after the name, such as "s".
   std::vector<std::string> units;
   char separator = ',';
+  // read_csv_rows fails at a row with more.
+  std::size_t max_column_count = SIZE_MAX;
   // Whether the table's parser would take a line, without its quotation marks,
   // for a row. read_csv_rows calls it for each line of a multiline row.
   std::function<bool(const CsvRow&)> is_valid_row;
@@ -62,16 +65,20 @@ std::string format_column(std::size_t column);
 // Returns lower-case `text` with one underscore between words.
 std::string normalize_name(std::string_view text);
 
+// Returns a normalized `name` without the separators between its words.
+std::string remove_separators(std::string_view name);
+
 CsvHeader create_csv_header(const CsvRow& row, char separator);
 
 // Returns the first of the leading rows for which `is_header` is true, with a
 // comma, semicolon, tab or bar as the separator. Rows above it are a title.
 // `text` is UTF-8. `expectation` describes the header in the error,
-// which is kNotFound if no row is the header.
+// which is kNotFound if no row is the header. A row with more than
+// `max_column_count` columns is none.
 absl::StatusOr<CsvHeader> find_csv_header(
     std::string_view text,
     const std::function<bool(const CsvHeader&)>& is_header,
-    std::string_view expectation);
+    std::string_view expectation, std::size_t max_column_count = SIZE_MAX);
 
 // A line with invalid or ambiguous quoting.
 struct InvalidCsvRow {

@@ -5,8 +5,8 @@
 #include <map>
 
 #include "base/status.h"
-#include "formats/csv/csv_table.h"
-#include "formats/parse_number.h"
+#include "formats/csv/body_table.h"
+#include "plant/definition/sensor_values.h"
 #include "plant/state/part_id.h"
 
 namespace twinwarp {
@@ -21,18 +21,22 @@ std::optional<std::size_t> find_body_column(const CsvHeader& header) {
   return header.find_column({"body_id", "vin", "id", "body", "part"});
 }
 
+// A body that is blocked or on hold is still in its object.
+constexpr std::string_view kAbsentBodyPattern =
+    "cancel(l?ed)?|deleted?|void(ed)?|removed|shipped|storniert";
+
 }  // namespace
 
 absl::StatusOr<std::vector<plant::InventoryRow>> parse_inventory_csv(
     std::string_view text) {
-  const auto found = find_csv_header(
-      text,
-      [](const CsvHeader& row) {
-        return find_location_column(row) && find_body_column(row);
-      },
-      "the columns object and id");
-  if (!found.ok()) return absl::InvalidArgumentError(found.status().message());
-  CsvHeader header = *found;
+  TWINWARP_ASSIGN_OR_RETURN(CsvHeader header,
+                            find_body_table_header(
+                                text,
+                                [](const CsvHeader& row) {
+                                  return find_location_column(row) &&
+                                         find_body_column(row);
+                                },
+                                "the columns object and id"));
   const std::size_t object_column = find_location_column(header).value_or(0);
   const std::size_t id_column = find_body_column(header).value_or(0);
   const auto position_column = header.find_column({"position"});
@@ -40,6 +44,12 @@ absl::StatusOr<std::vector<plant::InventoryRow>> parse_inventory_csv(
     return plant::PartId::parse_text(row.get_cell(id_column)).has_value() &&
            !row.get_cell(object_column).empty();
   };
+  std::set<std::size_t> used_columns = {object_column, id_column};
+  if (position_column) used_columns.insert(*position_column);
+  const ConstraintColumns constraints(
+      header, kAbsentBodyPattern, "is no body in the plant; remove the row");
+  TWINWARP_RETURN_IF_ERROR(constraints.check_repeated_columns(used_columns));
+  RowNumberDetector id_detector(header, id_column, used_columns);
   std::multimap<std::uint64_t, plant::InventoryRow> sorted_rows;
   absl::Status status;
   TWINWARP_RETURN_IF_ERROR(read_csv_rows(text, header, [&](const CsvRow& row) {
@@ -47,11 +57,14 @@ absl::StatusOr<std::vector<plant::InventoryRow>> parse_inventory_csv(
       return;
     plant::InventoryRow entry = {fmt::format("row {}", row.number),
                                  std::string(row.get_cell(object_column))};
-    if (!row.get_cell(id_column).empty()) entry.id = row.get_cell(id_column);
+    const std::string_view id = remove_zero_fraction(row.get_cell(id_column));
+    if (!plant::is_null_marker(id)) entry.id = id;
+    status.Update(id_detector.add_row(row));
+    status.Update(constraints.check_row(row, entry.id ? 1 : 0));
     std::optional<std::uint64_t> position = 0;
     if (position_column && entry.id) {
       position =
-          parse_exact_number<std::uint64_t>(row.get_cell(*position_column));
+          parse_integer_cell(std::string(row.get_cell(*position_column)));
     }
     if (row.cells.size() > header.row.column_count) {
       status = absl::InvalidArgumentError(entry.label +
@@ -66,6 +79,7 @@ absl::StatusOr<std::vector<plant::InventoryRow>> parse_inventory_csv(
     }
   }));
   TWINWARP_RETURN_IF_ERROR(status);
+  TWINWARP_RETURN_IF_ERROR(id_detector.check_table());
   if (sorted_rows.empty()) {
     return absl::InvalidArgumentError(fmt::format(
         "the table has no row below its header in row {}", header.row.number));

@@ -9,7 +9,8 @@
 
 #include "absl/strings/numbers.h"
 #include "base/status.h"
-#include "formats/csv/csv_table.h"
+#include "formats/csv/body_table.h"
+#include "formats/csv/due_column.h"
 #include "formats/parse_number.h"
 
 namespace twinwarp {
@@ -29,71 +30,15 @@ std::map<std::string, std::size_t> find_order_columns(const CsvHeader& header) {
              {"sequence", "sequence_number", "sequence_no", "seq", "seq_no"});
   add_column("variant", {"variant", "model"});
   add_column("color", {"color", "colour"});
-  add_column("due", {"due", "due_date", "due_time"});
+  if (const auto due = DueColumn::find_column(header)) columns["due"] = *due;
   add_column("source", {"source"});
   add_column("cancel", {"cancel", "cancelled", "canceled"});
   return columns;
 }
 
-// The columns that can say that a row is not one body to build.
-struct ConstraintColumns {
-  std::vector<std::size_t> quantities;
-  std::vector<std::size_t> statuses;
-  // Named after an inactive status, such as "Deleted".
-  std::vector<std::size_t> flags;
-};
-
-constexpr std::string_view kInactiveStatusPattern =
+constexpr std::string_view kInactiveOrderPattern =
     "cancel(l?ed)?|deleted?|void(ed)?|blocked|"
     "(on[ _-]?)?hold|storniert|gesperrt";
-
-ConstraintColumns find_constraint_columns(const CsvHeader& header) {
-  static const RE2 kQuantityName(
-      "(order_)?(quantity|qty)|count|units|pieces|pcs|lot_size|menge|anzahl");
-  static const RE2 kStatusName("(order_)?(status|state)");
-  static const RE2 kFlagName(
-      fmt::format("(is_?)?({}|deletion)(_?flag)?", kInactiveStatusPattern));
-  ConstraintColumns columns;
-  for (std::size_t column = 0; column < header.names.size(); ++column) {
-    const std::string& name = header.names[column];
-    if (RE2::FullMatch(name, kQuantityName))
-      columns.quantities.push_back(column);
-    if (RE2::FullMatch(name, kStatusName)) columns.statuses.push_back(column);
-    if (RE2::FullMatch(name, kFlagName)) columns.flags.push_back(column);
-  }
-  return columns;
-}
-
-// Requires `columns` from find_order_columns.
-absl::Status check_repeated_columns(
-    const CsvHeader& header, const std::map<std::string, std::size_t>& columns,
-    const ConstraintColumns& constraints) {
-  std::set<std::size_t> used_columns(constraints.quantities.begin(),
-                                     constraints.quantities.end());
-  used_columns.insert(constraints.statuses.begin(), constraints.statuses.end());
-  for (const auto& entry : columns) used_columns.insert(entry.second);
-  for (const std::size_t column : used_columns) {
-    for (std::size_t other = column + 1; other < header.names.size(); ++other) {
-      if (header.names[other] != header.names[column]) continue;
-      return absl::InvalidArgumentError(fmt::format(
-          "{}: repeats column {}; start the name of one with # to ignore it",
-          header.describe_cell(header.row.number, other),
-          format_column(column)));
-    }
-  }
-  return absl::OkStatus();
-}
-
-// A date without the time of day in another column would mean the day's end.
-absl::Status check_due_columns(const CsvHeader& header) {
-  const auto date = header.find_column({"due_date", "due"});
-  const auto time = header.find_column({"due_time"});
-  if (!date || !time) return absl::OkStatus();
-  return absl::InvalidArgumentError(fmt::format(
-      "{}: is part of the due time, and so is column {}; combine them in one "
-      "column, or start the name of one with # to ignore it",
-      header.describe_cell(header.row.number, *time), format_column(*date)));
-}
 
 // An unknown column may be a missing attribute under another name.
 absl::Status check_other_columns(
@@ -104,7 +49,8 @@ absl::Status check_other_columns(
   }
   std::vector<std::string> names = header.names;
   for (const auto& entry : columns) names[entry.second].clear();
-  for (const std::size_t column : constraints.quantities) names[column].clear();
+  for (const std::size_t column : constraints.get_quantities())
+    names[column].clear();
   for (std::size_t column = 0; column < names.size(); ++column) {
     if (names[column].empty() || header.is_comment_column(column)) continue;
     return absl::InvalidArgumentError(
@@ -116,78 +62,20 @@ absl::Status check_other_columns(
   return absl::OkStatus();
 }
 
-// A sequence number is an integer, so "1.234" has a thousands separator.
-std::optional<std::uint64_t> parse_sequence_cell(std::string cell) {
-  static const RE2 kZeroFraction(R"([.,]00?$)");
-  static const RE2 kDigitGroup(R"([.,' \x{a0}\x{202f}](\d{3})\b)");
-  RE2::Replace(&cell, kZeroFraction, "");
-  RE2::GlobalReplace(&cell, kDigitGroup, R"(\1)");
-  std::uint64_t sequence = 0;
-  if (!absl::SimpleAtoi(cell, &sequence)) return std::nullopt;
-  return sequence;
-}
-
 absl::StatusOr<nlohmann::json> convert_order_cell(const std::string& field,
                                                   const std::string& cell) {
   if (field == "sequence") {
-    if (const auto sequence = parse_sequence_cell(cell)) {
+    if (const auto sequence = parse_integer_cell(cell)) {
       return nlohmann::json(*sequence);
     }
     return absl::InvalidArgumentError("a non-negative integer");
   }
+  if (field == "id") return nlohmann::json(remove_zero_fraction(cell));
   if (field != "cancel") return nlohmann::json(cell);
   bool is_cancelled = false;
-  if (absl::SimpleAtob(cell, &is_cancelled))
+  if (absl::SimpleAtob(std::string(remove_zero_fraction(cell)), &is_cancelled))
     return nlohmann::json(is_cancelled);
   return absl::InvalidArgumentError("yes, no, true, false, 1 or 0");
-}
-
-// An integer in a column "ID" beside "VIN" may be a row number.
-absl::Status check_id_columns(const CsvRow& row, const CsvHeader& header) {
-  const auto id = header.find_column({"id"});
-  const auto body_id = header.find_column({"body_id", "vin"});
-  if (!id || !body_id || row.get_cell(*id) == row.get_cell(*body_id) ||
-      !parse_sequence_cell(std::string(row.get_cell(*id)))) {
-    return absl::OkStatus();
-  }
-  return absl::InvalidArgumentError(fmt::format(
-      "{}: may be the body's ID, and so may column {}; start the name of one "
-      "with # to ignore it",
-      header.describe_cell(header.row.number, *body_id), format_column(*id)));
-}
-
-// Refuses a row whose quantity or status says that it is not one body to build.
-absl::Status check_single_body(const CsvRow& row, const CsvHeader& header,
-                               const ConstraintColumns& constraints,
-                               const nlohmann::json& order) {
-  if (order.is_null() || order.value("cancel", false)) return absl::OkStatus();
-  const auto create_error = [&](std::size_t column, std::string_view advice) {
-    return absl::InvalidArgumentError(fmt::format(
-        "{}: \"{:.40}\" {}, or start the column's name with # to ignore it",
-        header.describe_cell(row.number, column), row.get_cell(column),
-        advice));
-  };
-  for (const std::size_t column : constraints.quantities) {
-    if (!row.get_cell(column).empty() &&
-        parse_sequence_cell(row.cells[column]) != 1U) {
-      return create_error(column,
-                          "must be 1; give each body its own row and id");
-    }
-  }
-  static const RE2 kInactiveStatus(
-      fmt::format("(?i){}", kInactiveStatusPattern));
-  static const RE2 kUnsetFlag("(?i)|-|0|no?|nein|f(alse|alsch)?|null|none");
-  constexpr std::string_view kAdvice =
-      "is no order to build; remove the row, set its column cancel";
-  for (const std::size_t column : constraints.statuses) {
-    if (RE2::FullMatch(std::string(row.get_cell(column)), kInactiveStatus))
-      return create_error(column, kAdvice);
-  }
-  for (const std::size_t column : constraints.flags) {
-    if (!RE2::FullMatch(std::string(row.get_cell(column)), kUnsetFlag))
-      return create_error(column, kAdvice);
-  }
-  return absl::OkStatus();
 }
 
 // Spreadsheets put a label and a sum below a table. A customer may have the
@@ -235,10 +123,9 @@ absl::StatusOr<nlohmann::json> parse_order_csv(std::string_view text,
     return columns.contains("id") &&
            (columns.contains("sequence") || columns.contains("cancel"));
   };
-  const auto found =
-      find_csv_header(text, is_header, "the columns id and sequence");
-  if (!found.ok()) return absl::InvalidArgumentError(found.status().message());
-  CsvHeader header = *found;
+  TWINWARP_ASSIGN_OR_RETURN(
+      CsvHeader header,
+      find_body_table_header(text, is_header, "the columns id and sequence"));
   const auto columns = find_order_columns(header);
   header.is_valid_row = [&](const CsvRow& row) {
     const auto has_field = [&](const std::string& field) {
@@ -248,12 +135,19 @@ absl::StatusOr<nlohmann::json> parse_order_csv(std::string_view text,
     };
     return has_field("id") && (has_field("sequence") || has_field("cancel"));
   };
-  const ConstraintColumns constraints = find_constraint_columns(header);
-  TWINWARP_RETURN_IF_ERROR(
-      check_repeated_columns(header, columns, constraints));
-  TWINWARP_RETURN_IF_ERROR(check_due_columns(header));
+  const ConstraintColumns constraints(
+      header, kInactiveOrderPattern,
+      "is no order to build; remove the row, set its column cancel");
+  std::set<std::size_t> used_columns;
+  for (const auto& entry : columns) used_columns.insert(entry.second);
+  TWINWARP_RETURN_IF_ERROR(constraints.check_repeated_columns(used_columns));
+  TWINWARP_ASSIGN_OR_RETURN(
+      DueColumn due,
+      DueColumn::open_column(header, DueColumn::find_column(header)));
+  RowNumberDetector id_detector(header, columns.at("id"), used_columns);
   TWINWARP_RETURN_IF_ERROR(check_other_columns(header, columns, constraints));
   nlohmann::json orders = nlohmann::json::array();
+  std::vector<std::size_t> order_row_numbers;
   absl::Status status;
   // The columns that have an integer in each order so far.
   std::set<std::size_t> integer_columns;
@@ -262,20 +156,19 @@ absl::StatusOr<nlohmann::json> parse_order_csv(std::string_view text,
         is_total_row(row, header, columns, integer_columns);
     status.Update(is_total.status());
     if (!status.ok() || *is_total) return;
-    status.Update(check_id_columns(row, header));
+    status.Update(id_detector.add_row(row));
     if (row.cells.size() > header.row.column_count) {
       return status.Update(absl::InvalidArgumentError(
           header.describe_cell(row.number, row.cells.size() - 1) +
           ": the row has more cells than the header; name the column, or quote "
           "cells that contain the separator"));
     }
-    for (std::size_t column = 0; column < header.names.size(); ++column) {
-      if (!parse_exact_number<std::uint64_t>(row.get_cell(column))) {
-        integer_columns.erase(column);
-      } else if (orders.empty()) {
-        integer_columns.insert(column);
-      }
-    }
+    for (std::size_t column = 0; orders.empty() && column < row.cells.size();
+         ++column)
+      integer_columns.insert(column);
+    std::erase_if(integer_columns, [&](std::size_t column) {
+      return !parse_exact_number<std::uint64_t>(row.get_cell(column));
+    });
     nlohmann::json order;
     for (const auto& [field, column] : columns) {
       const std::string cell(row.get_cell(column));
@@ -289,14 +182,30 @@ absl::StatusOr<nlohmann::json> parse_order_csv(std::string_view text,
       }
       order[field] = *value;
     }
-    status.Update(check_single_body(row, header, constraints, order));
-    if (!order.is_null()) orders.push_back(std::move(order));
+    if (order.is_null()) return;
+    if (!order.value("cancel", false))
+      status.Update(constraints.check_row(row, 1));
+    due.add_sample(order.value("due", ""));
+    orders.push_back(std::move(order));
+    order_row_numbers.push_back(row.number);
     if (orders.size() > max_count) {
       status = absl::InvalidArgumentError(
           fmt::format("the table must have 1 to {} orders", max_count));
     }
   }));
   TWINWARP_RETURN_IF_ERROR(status);
+  TWINWARP_RETURN_IF_ERROR(id_detector.check_table());
+  for (std::size_t index = 0; index < orders.size(); ++index) {
+    const auto cell = orders[index].find("due");
+    if (cell == orders[index].end()) continue;
+    const auto time = due.convert_cell(*cell);
+    if (!time.ok()) {
+      return absl::InvalidArgumentError(
+          header.describe_cell(order_row_numbers[index], columns.at("due")) +
+          ": " + std::string(time.status().message()));
+    }
+    *cell = *time;
+  }
   if (orders.empty()) {
     return absl::InvalidArgumentError(
         fmt::format("the table has no order below its header in row {}",

@@ -1,5 +1,6 @@
 #include "formats/csv/order_csv.h"
 
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
@@ -112,6 +113,70 @@ TEST(OrderCsvTest, TotalRowWithTextInTheIdColumnIsNoOrder) {
     EXPECT_EQ(parse_order_csv(text).value_or(nullptr),
               *parse_order_csv("id,seq\nV1,1"))
         << text;
+  }
+}
+
+TEST(OrderCsvTest, SeparatorsOfNamesDoNotCount) {
+  for (const std::string name : {"DueDate", "due_at", "Due By", "DUEDATE",
+                                 "Due Date/Time", "deadline"}) {
+    EXPECT_EQ(parse_order_csv("BodyId,SeqNo," + name + "\nV1,1,2099-12-24")
+                  .value_or(nullptr),
+              *parse_order_csv("id,seq,due\nV1,1,2099-12-24"))
+        << name;
+  }
+  for (const auto& [name, cell] :
+       {std::pair<std::string, std::string>("OrderQty", "8"),
+        {"Qty.", "8"},
+        {"Planned Qty", "8"},
+        {"OrderStatus", "Cancelled"},
+        {"Planned Due", "2099-12-24"},
+        {"Due (CET)", "2099-12-24 14:00"},
+        {"Due", "03/04/2099"}}) {
+    EXPECT_THAT(
+        parse_order_csv(
+            fmt::format("id,seq,model,color,{}\nV1,1,suv,red,{}", name, cell))
+            .status()
+            .ToString(),
+        testing::HasSubstr("column E"))
+        << name;
+  }
+}
+
+TEST(OrderCsvTest, DueTimesHaveTheSpellingsAndZonesOfHistorianFiles) {
+  struct Case {
+    const char* name;
+    const char* cell;
+    const char* expected;
+  };
+  for (const Case& entry : std::vector<Case>{
+           {"Due (UTC)", "2099-12-24 14:00:00",
+            "2099-12-24T14:00:00.000000000Z"},
+           {"due_utc", "2099-12-24", "2099-12-24T23:59:59.000000000Z"},
+           {"due [UTC+01:00]", "24.12.2099 14:00",
+            "2099-12-24T13:00:00.000000000Z"},
+           {"due (UTC)", "2099-12-24 14:00-05:00",
+            "2099-12-24T19:00:00.000000000Z"},
+           {"due", "12/24/2099 2:00 PM", "2099-12-24T14:00:00"},
+           {"due (local)", "24-Dec-2099", "2099-12-24"},
+           {"due (dd/mm/yyyy)", "03/04/2099", "2099-04-03"},
+           {"due", "none", "none"}}) {
+    const auto orders = parse_order_csv(
+        fmt::format("id,seq,{}\nV1,1,{}", entry.name, entry.cell));
+    ASSERT_TRUE(orders.ok()) << orders.status();
+    EXPECT_EQ(orders->at(0)["due"], entry.expected) << entry.cell;
+  }
+  EXPECT_EQ(parse_order_csv("id,seq,due\nA,1,03/04/2099\nB,2,03/24/2099")
+                .value()[0]["due"],
+            "2099-03-04");
+}
+
+TEST(OrderCsvTest, RefusesMoreColumnsThanASpreadsheetHas) {
+  const std::string padding(16382, ',');
+  EXPECT_TRUE(parse_order_csv("id,seq" + padding + "\nV1,1" + padding).ok());
+  for (const std::string& text :
+       {"id,seq," + padding + "#end\nV1,1", "id,seq\nV1,1\nV2,2," + padding}) {
+    EXPECT_THAT(parse_order_csv(text).status().ToString(),
+                testing::HasSubstr("exceeds the limit of 16384 columns"));
   }
 }
 

@@ -1,9 +1,11 @@
 #include "plant/definition/sensor_values.h"
 
 #include <cmath>
+#include <nlohmann/json.hpp>
 #include <string>
 
 #include "absl/strings/ascii.h"
+#include "plant/definition/field_error.h"
 #include "plant/definition/names.h"
 
 namespace twinwarp::plant {
@@ -28,6 +30,14 @@ bool is_natural_number(const Value& value, double limit = 0x1p53) {
 
 std::string convert_to_lower_case(std::string_view text) {
   return absl::AsciiStrToLower(convert_to_absl(text));
+}
+
+std::string normalize_tag(std::string_view text) {
+  std::string normalized = convert_to_lower_case(text);
+  std::erase_if(normalized, [](char letter) {
+    return letter == '-' || letter == '_' || letter == ' ';
+  });
+  return normalized;
 }
 
 }  // namespace
@@ -84,16 +94,32 @@ std::optional<PartId> parse_body_id(const Value& value) {
           ? std::string(
                 absl::StripAsciiWhitespace(convert_to_absl(value.get_string())))
           : std::to_string(static_cast<std::uint64_t>(value.get_number()));
-  std::string normalized = convert_to_lower_case(text);
-  std::erase_if(normalized, [](char letter) {
-    return letter == '-' || letter == '_' || letter == ' ';
-  });
+  const std::string normalized = normalize_tag(text);
   if (normalized.find_first_not_of('0') == std::string::npos ||
       find_name<std::size_t>(kEmptyTags, normalized)) {
     return std::nullopt;
   }
   if (find_name<std::size_t>(kFailedReadTags, normalized)) return kFailedReadId;
   return PartId::parse_text(text).value_or(kFailedReadId);
+}
+
+bool is_null_marker(std::string_view text) {
+  constexpr std::array<std::string_view, 10> kMarkers = {
+      "none", "null", "nil", "nan",   "na",
+      "n/a",  "<na>", "\\n", "empty", "leer"};
+  const std::string normalized = normalize_tag(text);
+  return normalized.find_first_not_of('0') == std::string::npos ||
+         find_name<std::size_t>(kMarkers, normalized);
+}
+
+absl::Status check_listed_id(std::string_view field, const std::string& id) {
+  if (!is_null_marker(id) &&
+      parse_body_id(Value::from_string(id)) == PartId::parse_text(id)) {
+    return absl::OkStatus();
+  }
+  return create_field_error(
+      field, id,
+      "is what a reader reports for a failed read or an empty register");
 }
 
 Verdict parse_verdict(const Value& value) {

@@ -4,8 +4,10 @@
 
 #include <array>
 #include <optional>
+#include <string>
 #include <string_view>
 
+#include "absl/status/status.h"
 #include "kernel/reading.h"
 #include "plant/state/state.h"
 
@@ -26,6 +28,13 @@ inline constexpr PartId kFailedReadId = {.high = 0, .low = 1};
 
 // Returns nothing for the value of an empty register.
 std::optional<PartId> parse_body_id(const Value& value);
+
+// Whether a table's cell says that there is no body, such as "", "0" or "NULL".
+bool is_null_marker(std::string_view text);
+
+// Fails if `id`, which has the syntax of an ID, names no body: it is a null
+// marker, or what a reader reports in place of an ID.
+absl::Status check_listed_id(std::string_view field, const std::string& id);
 
 // Returns Verdict::kNone if `value` is not a verdict.
 Verdict parse_verdict(const Value& value);

@@ -9,6 +9,7 @@
 #include "plant/definition/field_error.h"
 #include "plant/definition/names.h"
 #include "plant/definition/parameters.h"
+#include "plant/definition/sensor_values.h"
 
 namespace twinwarp::plant {
 namespace {
@@ -112,6 +113,7 @@ absl::StatusOr<InventoryReadings> convert_inventory(
     if (!row.id) continue;
     TWINWARP_ASSIGN_OR_RETURN(const Value id,
                               convert_body_id(row.label + ": id", *row.id));
+    TWINWARP_RETURN_IF_ERROR(check_listed_id(row.label + ": id", *row.id));
     if (const auto [entry, is_new] = indexes_by_id.try_emplace(*row.id, index);
         !is_new) {
       return create_field_error(row.label + ": id", *row.id,
@@ -155,6 +157,7 @@ absl::StatusOr<Reading> convert_part_change(const PlantDefinition& plant,
   }
   time -= kCorrectionLeadTime;
   if (is_move) {
+    TWINWARP_RETURN_IF_ERROR(check_listed_id("part", text));
     const nlohmann::json& name = change["move_to"];
     const std::optional<ObjectIndex> index = plant.find_object(get_text(name));
     if (!index)

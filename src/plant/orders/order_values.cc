@@ -248,11 +248,7 @@ class OrderConverter {
           fmt::format("must be {}, and not of the model's own form P0-17",
                       PartId::kSyntax));
     }
-    if (parse_body_id(Value::from_string(id)) != change->id) {
-      return create_field_error(
-          "id", value,
-          "is what a reader reports for a failed read or an empty register");
-    }
+    TWINWARP_RETURN_IF_ERROR(check_listed_id("id", id));
     if (!ids_.emplace(plant_.objects[source].is_feeder ? source : kNoObject, id)
              .second) {
       return create_field_error("id", value,

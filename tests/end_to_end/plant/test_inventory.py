@@ -1,10 +1,16 @@
 """Inventories and manual corrections on a running cluster."""
 
 import json
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from local_cluster import parse_time, run_twinwarp, run_twinwarp_json
+from local_cluster import (
+    parse_time,
+    read_peak_memory_mib,
+    run_twinwarp,
+    run_twinwarp_json,
+)
 from support.api_contract import ApiClient
 from twinwarp import ApiError, Client
 
@@ -89,3 +95,27 @@ def test_commands_and_client_correct_bodies(start_cluster, tmp_path):
     with pytest.raises(ApiError, match="only the live plant"):
         client.submit_scenario("1h", [{"part": "C", "remove": True}])
     run_twinwarp("verify", "--url", url)
+
+
+def test_markers_of_missing_ids_are_no_bodies(start_cluster):
+    client = Client(start_cluster(plant=PLANT, node_count=1).url)
+    for marker in ("NULL", "0", "EMPTY", "NOREAD", "unknown"):
+        with pytest.raises(ApiError, match="failed read or an empty register"):
+            client.submit_inventory({"store": [marker]})
+        with pytest.raises(ApiError, match="failed read or an empty register"):
+            client.move_part(marker, "store")
+
+
+def test_queued_inventories_stay_within_the_memory_budget(start_cluster):
+    cluster = start_cluster(plant=PLANT, node_count=1)
+    body = {"objects": {"n" * 200: [1] * 200_000}}
+
+    def post_inventory(_):
+        return cluster.send_request("POST", "/v1/inventory", body).status
+
+    with ThreadPoolExecutor(16) as pool:
+        statuses = set(pool.map(post_inventory, range(16)))
+    assert statuses - {503} == {400}
+    assert read_peak_memory_mib(cluster.nodes[0]["process_id"]) < 512
+    body = {"objects": {"store": ["A"]}}
+    assert cluster.send_until_decided("POST", "/v1/inventory", body).status == 200

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "absl/status/statusor.h"
+#include "formats/csv/csv_table.h"
+#include "formats/csv/csv_time.h"
+
+namespace twinwarp {
+
+// The due times of a table of orders, in the spellings of historian files.
+class DueColumn {
+ public:
+  static std::optional<std::size_t> find_column(const CsvHeader& header);
+  // Fails if another column looks like a due time, or if the name of `column`
+  // has an unknown zone.
+  static absl::StatusOr<DueColumn> open_column(
+      const CsvHeader& header, std::optional<std::size_t> column);
+
+  // Must see all cells before the first call of convert_cell.
+  void add_sample(std::string_view cell) { infer_date_order(cell, format_); }
+  // Returns the text for plant::convert_orders: a date, a local time, an
+  // RFC 3339 time, or else `cell`. Fails if day and month are ambiguous.
+  absl::StatusOr<std::string> convert_cell(const std::string& cell) const;
+
+ private:
+  // Has a zone only if the column's name has one.
+  TimeFormat format_;
+};
+
+}  // namespace twinwarp
