@@ -116,6 +116,6 @@ def test_queued_inventories_stay_within_the_memory_budget(start_cluster):
     with ThreadPoolExecutor(16) as pool:
         statuses = set(pool.map(post_inventory, range(16)))
     assert statuses - {503} == {400}
-    assert read_peak_memory_mib(cluster.nodes[0]["process_id"]) < 512
+    assert read_peak_memory_mib(cluster.nodes[0]["process_group"]) < 512
     body = {"objects": {"store": ["A"]}}
     assert cluster.send_until_decided("POST", "/v1/inventory", body).status == 200
