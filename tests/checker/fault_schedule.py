@@ -15,9 +15,6 @@ from harness.upgrade_fault import upgrade_nodes
 ALL_FAULTS = FAULTS | COMPOUND_FAULTS | STALL_FAULTS | {"upgrade": upgrade_nodes}
 # G10 and N1: commit must resume while these last, on two nodes or a whole zone.
 _OUTAGE_FAULTS = set("kill pause wipe old-disk damage partition power-loss".split())
-# A node first verifies its value files 10 s after its start, and restarts if one is
-# damaged. The next trial would then have three faulty nodes.
-_FIRST_VERIFICATION_SECONDS = 12
 
 
 class HistoryLostError(Exception):
@@ -79,8 +76,7 @@ def _run_trial(
         if all(name in _OUTAGE_FAULTS for name, _ in steps):
             victims = {node for _, nodes in steps for node in nodes}
             wait_for_progress(cluster, min(set(cluster.indices) - victims))
-    if any(name == "damage" for name, _ in steps):
-        time.sleep(_FIRST_VERIFICATION_SECONDS)
+    cluster.wait_for_damage_detection()
     try:
         # Later faults so strike the catch-up of a cluster with an initial_downtime.
         cluster.wait_until_repaired(awaits_catch_up=False)

@@ -69,6 +69,7 @@ class FaultyMachine:
             damage_files(directory, self._cluster.generator)
         if self._disk_fault == "damaged blocks":
             damage_blocks(directory, self._cluster.generator)
+        self._cluster.has_latent_damage |= self._disk_fault.startswith("damaged")
 
     def start_node(self) -> None:
         set_clock_offset(self._cluster, self.node, self._clock_offset)
@@ -219,6 +220,7 @@ def replace_machines(cluster: FaultyCluster, nodes: list[int]) -> Iterator[None]
                 wait_for_progress(cluster, peers[0])
             for machine in machines:
                 machine.correct_clock()
+        cluster.wait_for_damage_detection()
         options = cluster.list_url_options(generator.choice(nodes))
         run_twinwarp("cluster", "wait", *options, "--timeout=2m")
     yield
@@ -236,6 +238,7 @@ def damage_running_nodes(cluster: FaultyCluster, nodes: list[int]) -> Iterator[N
                 damage_blocks(cluster.get_data_directory(node), cluster.generator)
         _sleep_randomly(cluster, 6)
     wait_for_progress(cluster, victims[0])
+    cluster.has_latent_damage = True
     # The check after a restart finds the damage that is still latent.
     with kill_nodes(cluster, victims):
         yield

@@ -118,6 +118,7 @@ def damage_disks(cluster: FaultyCluster, nodes: list[int]) -> Iterator[None]:
     with kill_nodes(cluster, nodes):
         for node in nodes:
             damage_files(cluster.get_data_directory(node), random.Random(node))
+        cluster.has_latent_damage = True
         yield
 
 

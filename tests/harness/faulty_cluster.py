@@ -23,6 +23,8 @@ from local_cluster import (
 
 CONTROL_NODE_COUNT = 5
 _MIN_CATCH_UP_LAG_SECONDS = 600
+# A node first verifies its value files 10 s after its start.
+_FIRST_VERIFICATION_SECONDS = 12
 
 
 class FaultyCluster(LocalCluster):
@@ -34,6 +36,8 @@ class FaultyCluster(LocalCluster):
     generator: random.Random
     # The program with which nodes are started.
     binary = BINARY
+    # Set by each fault that damages a disk.
+    has_latent_damage = False
     _has_virtual_devices = False
     # Each node's core, after pin_nodes.
     _node_cores: Sequence[int] = ()
@@ -55,6 +59,15 @@ class FaultyCluster(LocalCluster):
 
     def get_data_directory(self, index: int) -> Path:
         return Path(self.nodes[index]["data_dir"])
+
+    def wait_for_damage_detection(self) -> None:
+        """A node restarts once it finds damage, and is faulty until then.
+
+        Requires: the damaged nodes have been started.
+        """
+        if self.has_latent_damage:
+            time.sleep(_FIRST_VERIFICATION_SECONDS)
+        self.has_latent_damage = False
 
     def virtualize_devices(self, disk_size_bytes: Optional[int]) -> None:
         """Restarts each node on its own file system and under its own group ID.

@@ -6,6 +6,7 @@ import subprocess
 
 import pytest
 
+from harness.client import get_time
 from local_cluster import (
     BINARY,
     parse_time,
@@ -33,6 +34,7 @@ def read_history(cluster, first_time, last_time):
 
 def feed_readings(cluster):
     run_twinwarp("feed", "--url", cluster.url, "--rate", 1000, "--duration", "2s")
+    cluster.wait_for_commit(get_time())
 
 
 def get_restore_error(backup, directory, *options):

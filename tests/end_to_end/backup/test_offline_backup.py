@@ -64,6 +64,8 @@ class KilledCluster:
         run_twinwarp("cluster", "wait", "--url", cluster.url)
         cluster.wait_for_commit(self.backup_interval[1] + 4 * SECOND)
         self.commit_point = cluster.get_commit_point()
+        # The members of a log learn a commit point from the next one's records.
+        cluster.wait_for_commit(self.commit_point + 1)
         for index in range(NODE_COUNT):
             cluster.kill_node(index)
 

@@ -134,7 +134,8 @@ def test_gate_without_a_reading_in_a_forwarded_outage_stays_closed(start_cluster
     begin = time.time_ns() + 2 * SECOND
     end = begin + 3 * SECOND
     first = [create_reading(sensor["name"], begin, 1) for sensor in sensors]
-    assert api.post_readings(first, source="plc", watermark=begin).status == 200
+    body = {"source": "plc", "watermark": begin, "readings": first}
+    assert api.cluster.send_until_decided("POST", "/v1/readings", body).status == 200
     api.cluster.wait_for_commit(end)
     late = [create_reading("running", x, 1) for x in range(end, begin, -2 * STEP)]
     wait_until(

@@ -128,8 +128,12 @@ def test_sensitivity_finds_the_bottleneck_through_a_failover(start_cluster):
     assert re.search(r"may be best\ns7 +(3[789]|40)\.0 ", report)
 
     path = submit_scenario(api, **scenario["request"] | {"engine": "time_warp"})
-    wait_until(lambda: api.get_json(path)["progress"] > 0.3, timeout=300)
-    assert api.get_json(path)["result"] is None
+
+    def get_advanced_study():
+        study = api.get_json(path)
+        return study["progress"] > 0.3 and study
+
+    assert wait_until(get_advanced_study, timeout=300)["result"] is None
     cluster.kill_node(find_scheduler(cluster))
     assert wait_for_scenario(api, path)["result"] == scenario["result"]
 
