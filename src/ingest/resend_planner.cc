@@ -210,12 +210,20 @@ std::optional<Reading> ResendPlanner::plan_restoration(
 void ResendPlanner::record_resend(const Reading& resend) {
   TWINWARP_CHECK(resend.value.is_resent());
   open_resends_[{resend.sensor, resend.time}] = resend;
+  keys_by_time_.emplace(resend.time, resend.sensor);
 }
 
 void ResendPlanner::close_time(Time time) {
-  std::erase_if(open_resends_, [time](const auto& entry) {
-    return entry.second.time <= time;
-  });
+  auto key = keys_by_time_.begin();
+  while (key != keys_by_time_.end() && key->first <= time) {
+    if (const auto entry = open_resends_.find({key->second, key->first});
+        entry != open_resends_.end()) {
+      // A correction without a free sequence is later than its key.
+      if (entry->second.time > time) return;
+      open_resends_.erase(entry);
+    }
+    key = keys_by_time_.erase(key);
+  }
 }
 
 void ResendPlanner::erase_superseded_resend(const Reading& reading) {

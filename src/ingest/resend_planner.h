@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <map>
 #include <optional>
+#include <set>
 #include <span>
 #include <utility>
 #include <vector>
@@ -78,6 +79,8 @@ class ResendPlanner {
   void record_resend(const Reading& resend);
   // Erases the recorded resend that the stored `reading` follows at its time.
   void erase_superseded_resend(const Reading& reading);
+  // Erases the recorded resends through `time`. Visits no later one, since it
+  // is called for each reading of a sealed segment.
   void close_time(Time time);
 
   // Returns the resends that keep the newly admitted `reading` from being
@@ -99,6 +102,8 @@ class ResendPlanner {
   const PartitionedModel& model_;
   // The last resend of each sensor and time.
   std::map<std::pair<SensorIndex, Time>, Reading> open_resends_;
+  // Has each key of open_resends_, with its fields exchanged.
+  std::set<std::pair<Time, SensorIndex>> keys_by_time_;
 };
 
 }  // namespace twinwarp
