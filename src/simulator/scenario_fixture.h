@@ -20,6 +20,7 @@ struct ScenarioClusterOptions {
   // Of the what-ifs on each node.
   std::size_t memory_budget_bytes = std::size_t{256} << 20;
   Duration forecast_horizon = Parameters().forecast_horizon;
+  bool has_revisions = false;
 };
 
 // A running cluster of simulated nodes that accepts what-ifs.
@@ -36,7 +37,9 @@ class ScenarioFixture : public testing::Test {
                     .memory_budget_bytes = std::size_t{512} << 20,
                     .network = {.max_bulk_latency = options.max_bulk_latency},
                     .tick_interval = TwinNode::kTickInterval,
-                    .max_sync_duration = kMillisecond} {
+                    .max_sync_duration = kMillisecond},
+        model_(create_plant_model(options.lp_count, environment_.get_random(),
+                                  options.has_revisions)) {
     cluster_.create_cluster();
     environment_.run_for(3 * kSecond);
   }
@@ -147,8 +150,7 @@ class ScenarioFixture : public testing::Test {
 
   Environment environment_{0};
   const Parameters parameters_;
-  const TestModel model_ =
-      create_plant_model(parameters_.lp_count, environment_.get_random());
+  const TestModel model_;
   SimulatedCluster cluster_{environment_, parameters_, model_};
 };
 

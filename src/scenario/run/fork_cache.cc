@@ -1,15 +1,14 @@
 #include "scenario/run/fork_cache.h"
 
 #include <algorithm>
+#include <numeric>
 #include <utility>
 
 #include "cluster/version_history.h"
-#include "scenario/arithmetic.h"
 
 namespace twinwarp {
 namespace {
 
-constexpr std::size_t kRelayedPageObjectCount = 2000;
 // The pages that one load requests at a time.
 constexpr int kPageWindowSize = 3;
 constexpr Duration kPageTimeout = 2 * kSecond;
@@ -18,15 +17,17 @@ constexpr Duration kSourceBypassDuration = 10 * kSecond;
 }  // namespace
 
 struct ForkCache::Load {
-  pb::ForkPageRequest next_request;
-  std::size_t page_count = 0;
-  std::size_t received_count = 0;
+  pb::ForkPageRequest last_request;
+  // Fixed at the start, because an edit of the plant changes get_page_lp_count.
+  LpIndex page_lp_count = 0;
   HistoryResult parts;
   // Null after a failure.
   Callback<Fork> done;
 };
 
-ForkCache::ForkCache(const ScenarioContext& context) : context_(context) {
+ForkCache::ForkCache(const ScenarioContext& context,
+                     std::size_t page_object_count)
+    : context_(context), page_object_count_(page_object_count) {
   const auto serve_page = [this](Peer, const pb::ForkPageRequest& request,
                                  const Callback<pb::ForkPage>& reply) {
     if (request.version() != get_newest_version(context_.twin.get_genesis())) {
@@ -45,7 +46,7 @@ ForkCache::ForkCache(const ScenarioContext& context) : context_(context) {
 std::size_t ForkCache::get_page_lp_count() const {
   const PartitionedModel& model = context_.twin.get_model();
   return std::clamp<std::size_t>(
-      kRelayedPageObjectCount * model.lp_count / model.object_lps.size(), 1,
+      page_object_count_ * model.lp_count / model.object_lps.size(), 1,
       model.lp_count);
 }
 
@@ -53,27 +54,28 @@ void ForkCache::load_plant_fork(Time time,
                                 const std::vector<NodeIndex>& sources,
                                 Callback<Fork> done) {
   const auto load = std::make_shared<Load>();
-  load->next_request.set_time(time);
-  load->next_request.set_version(
+  load->last_request.set_time(time);
+  load->last_request.set_version(
       get_newest_version(context_.twin.get_genesis()));
-  load->next_request.mutable_sources()->Add(sources.begin(), sources.end());
-  load->page_count = divide_rounding_up(
-      std::size_t{context_.twin.get_model().lp_count}, get_page_lp_count());
+  load->last_request.mutable_sources()->Add(sources.begin(), sources.end());
+  load->page_lp_count = get_page_lp_count();
   load->done = std::move(done);
   for (int count = 0; count < kPageWindowSize; ++count) request_next_page(load);
 }
 
 void ForkCache::request_next_page(const std::shared_ptr<Load>& load) {
-  const pb::ForkPageRequest request = load->next_request;
-  if (!load->done || request.index() == load->page_count) return;
-  load->next_request.set_index(request.index() + 1);
-  get_page(request, [this, load](const absl::StatusOr<SharedPage>& page) {
+  const LpIndex lp_count = context_.twin.get_model().lp_count;
+  pb::ForkPageRequest& request = load->last_request;
+  if (!load->done || request.end_lp() == lp_count) return;
+  request.set_begin_lp(request.end_lp());
+  request.set_end_lp(
+      std::min(request.end_lp() + load->page_lp_count, lp_count));
+  get_page(request, [=, this](const absl::StatusOr<SharedPage>& page) {
     if (!load->done) return;
     if (!page.ok()) return std::exchange(load->done, nullptr)(page.status());
     for (const std::string& part : (*page)->parts())
       load->parts.emplace_back(1, part);
-    if (++load->received_count < load->page_count)
-      return request_next_page(load);
+    if (load->parts.size() < lp_count) return request_next_page(load);
     std::exchange(load->done, nullptr)(
         std::make_shared<const HistoryResult>(std::move(load->parts)));
   });
@@ -81,7 +83,8 @@ void ForkCache::request_next_page(const std::shared_ptr<Load>& load) {
 
 void ForkCache::get_page(pb::ForkPageRequest request,
                          Callback<SharedPage> done) {
-  const Key key = {request.time(), request.version(), request.index()};
+  const Key key = {request.time(), request.version(), request.begin_lp(),
+                   request.end_lp()};
   Entry& entry = entries_[key];
   if (entry.page != nullptr) return done(entry.page);
   entry.waiters.push_back(std::move(done));
@@ -105,14 +108,9 @@ void ForkCache::get_page(pb::ForkPageRequest request,
 }
 
 void ForkCache::read_page_from_history(const Key& key) {
-  const auto& [time, version, index] = key;
-  std::vector<LpIndex> lps;
-  for (LpIndex lp = index * get_page_lp_count();
-       lp < context_.twin.get_model().lp_count &&
-       lps.size() < get_page_lp_count();
-       ++lp) {
-    lps.push_back(lp);
-  }
+  const auto& [time, version, begin_lp, end_lp] = key;
+  std::vector<LpIndex> lps(end_lp - begin_lp);
+  std::iota(lps.begin(), lps.end(), begin_lp);
   load_fork(context_.twin, time, std::move(lps),
             [this, key](const absl::StatusOr<Fork>& fork) {
               if (!fork.ok()) return finish_fetch(key, fork.status());

@@ -19,7 +19,9 @@ class ForkCache {
  public:
   static constexpr Duration kRetention = kMinute;
 
-  explicit ForkCache(const ScenarioContext& context);
+  // A page has whole LPs, with about `page_object_count` objects in total.
+  explicit ForkCache(const ScenarioContext& context,
+                     std::size_t page_object_count = 2000);
 
   // `sources` is pb::RunSpecification::fork_sources. Reads the history if one
   // fails, and so fails only as load_fork does. `done` may run within the call.
@@ -31,8 +33,8 @@ class ForkCache {
   std::size_t get_size_bytes() const { return size_bytes_; }
 
  private:
-  // The time, version and index of a pb::ForkPageRequest.
-  using Key = std::tuple<Time, std::uint32_t, std::uint32_t>;
+  // The time, version, begin_lp and end_lp of a pb::ForkPageRequest.
+  using Key = std::tuple<Time, std::uint32_t, LpIndex, LpIndex>;
   using SharedPage = std::shared_ptr<const pb::ForkPage>;
 
   struct Entry {
@@ -52,6 +54,7 @@ class ForkCache {
   std::size_t get_page_lp_count() const;
 
   const ScenarioContext& context_;
+  const std::size_t page_object_count_;
   std::map<Key, Entry> entries_;
   std::size_t size_bytes_ = 0;
   // The time until which each source is bypassed after a failure.
