@@ -53,6 +53,8 @@ void Messenger::handle_relayed_envelope(Lane lane, pb::Envelope& envelope) {
   TWINWARP_CHECK(self != nodes.end() && nodes.size() > 2);
   if (const auto next = std::next(self); next != nodes.end()) {
     if (!header.is_failure()) forwarded_paths_[{*next, lane}].insert(nodes);
+    if (self == std::next(nodes.begin()) && !header.is_failure())
+      add_owner_address(*envelope.mutable_relay());
     if (is_tiebreaker_) {
       auto& frames = *envelope.mutable_frames();
       frames.erase(std::remove_if(frames.begin(), frames.end(),
@@ -73,6 +75,15 @@ void Messenger::handle_relayed_envelope(Lane lane, pb::Envelope& envelope) {
           .check_machine(route.target, header.disk_id(), header.address())
           .ok()) {
     handle_frames({route, lane}, envelope);
+  }
+}
+
+// If this node knows that the disk was replaced, its Network has delivered the
+// envelope only from the owner's address.
+void Messenger::add_owner_address(pb::RelayHeader& header) const {
+  if (const pb::DiskOwner* owner = network_.get_disk_owners().find_replacement(
+          header.nodes(0), header.disk_id())) {
+    header.set_address(owner->address());
   }
 }
 
@@ -278,7 +289,6 @@ void Messenger::send_envelope(Channel channel, pb::Envelope& envelope) {
     if (route.second_relay) header.add_nodes(*route.second_relay);
     header.add_nodes(route.target);
     header.set_disk_id(network_.get_disk_owners().get_local_disk_id());
-    header.set_address(address_);
   }
   network_.send_message(route.first_hop, channel.lane,
                         envelope.SerializeAsString());

@@ -41,12 +41,11 @@ class Messenger : public NetworkHandler {
   TaskQueue& get_tasks() const { return tasks_; }
 
   RouteSelector& get_routes() { return routes_; }
-  // Relayed envelopes name their sender by `index` and `address`.
+  // Relayed envelopes name their sender by `index`.
   // A tiebreaker forwards only explicit routes, because it is far away.
-  void set_identity(NodeIndex index, std::string address, bool is_tiebreaker) {
+  void set_identity(NodeIndex index, bool is_tiebreaker) {
     is_tiebreaker_ = is_tiebreaker;
     index_ = index;
-    address_ = std::move(address);
   }
 
   // From then on, only a GenesisRequest is accepted from outside the cluster.
@@ -178,6 +177,7 @@ class Messenger : public NetworkHandler {
   // `channel` leads back to the sender.
   void handle_frames(Channel channel, const pb::Envelope& envelope);
   void handle_relayed_envelope(Lane lane, pb::Envelope& envelope);
+  void add_owner_address(pb::RelayHeader& header) const;
   void handle_channel_failure(Channel channel);
   void abandon_channel(Channel channel, Lane lane);
   void announce_detour(Channel channel, Lane lane);
@@ -191,7 +191,6 @@ class Messenger : public NetworkHandler {
   TaskQueue& tasks_;
   const std::uint64_t incarnation_;
   NodeIndex index_ = 0;
-  std::string address_;
   bool is_tiebreaker_ = false;
   std::uint64_t cluster_id_ = 0;
   std::uint32_t unbound_type_ = kReplyType;

@@ -90,6 +90,11 @@ void RouteSelector::tick() {
   });
   for (auto& [key, silence] : silences_) {
     if (now < silence.next_step_time) continue;
+    // A busy detour outlasts its cut, and its relay may fail later.
+    if (const auto detour = detours_.find(key);
+        detour != detours_.end() && detour->second.is_link_repaired) {
+      silence.alternative = Channel{key.first, key.second};
+    }
     if (silence.alternative) {
       switches.emplace_back(key, *silence.alternative);
       continue;
@@ -204,9 +209,11 @@ void RouteSelector::record_alternative(Key key, Channel channel) {
 
 void RouteSelector::switch_channel(Key key, Channel channel) {
   const auto [peer, lane] = key;
-  spdlog::warn("node {} answers lane {} only through node {} on lane {}", peer,
-               static_cast<int>(lane), channel.route.first_hop,
-               static_cast<int>(channel.lane));
+  if (channel != Channel{peer, lane}) {
+    spdlog::warn("node {} answers lane {} only through node {} on lane {}",
+                 peer, static_cast<int>(lane), channel.route.first_hop,
+                 static_cast<int>(channel.lane));
+  }
   std::vector<std::pair<Channel, Lane>> losses;
   // The other lanes of a cut link are cut too.
   for (const Lane other : {Lane::kLive, Lane::kBulk, Lane::kScenario}) {
@@ -231,7 +238,9 @@ void RouteSelector::attempt_return(Key key) {
   const Duration timeout = options_.transfer_timeout;
   const auto drain_detour = [this, key, timeout](bool is_repaired) {
     const auto detour = detours_.find(key);
-    if (!is_repaired || detour == detours_.end()) return;
+    if (detour == detours_.end()) return;
+    detour->second.is_link_repaired = is_repaired;
+    if (!is_repaired) return;
     host_.send_ping(detour->second.channel, false, timeout,
                     [this, key, drained = detour->second](bool has_reply) {
                       const auto current = detours_.find(key);

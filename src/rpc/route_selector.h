@@ -86,6 +86,8 @@ class RouteSelector {
     Channel channel;
     Time next_return_time = 0;
     std::uint64_t use_count = 0;
+    // The direct channel has answered its last ping.
+    bool is_link_repaired = false;
   };
 
   bool is_called(const Silence& silence) const;

@@ -117,7 +117,7 @@ Stub::Stub(NodeIndex index, std::uint64_t incarnation, pb::Genesis& genesis,
               .versions = versions,
               .models = models} {
   messenger.set_cluster_id(genesis.cluster_id());
-  messenger.set_identity(index, "", false);
+  messenger.set_identity(index, false);
 }
 
 ScriptedCluster::ScriptedCluster(const ClusterOptions& options)

@@ -228,11 +228,6 @@ std::string Machine::get_address() const {
 
 void Machine::become_former_machine() {
   is_former_ = true;
-  if (TwinService* service =
-          incarnation_ ? incarnation_->node_.get_service() : nullptr) {
-    service->get_messenger().set_identity(
-        index_, get_address(), incarnation_->create_options().is_tiebreaker);
-  }
   context_.network.add_former_machine(index_);
 }
 

@@ -18,6 +18,8 @@ namespace asio = boost::asio;
 constexpr std::size_t kLengthBytes = 4;
 constexpr std::size_t kTlsRecordBytes = 16 << 10;
 constexpr std::size_t kMaxFrameBytes = std::size_t{1} << 30;
+// Of a pb::LinkReply, which may list replaced disks of every node.
+constexpr std::size_t kMaxReplyBytes = std::size_t{1} << 20;
 // Buffers start small, because a node may have thousands of connections. They
 // grow with the traffic, and past kRetainedBufferBytes only while needed.
 constexpr std::size_t kInitialBufferBytes = 4096;
@@ -57,6 +59,7 @@ auto Connection::bind_handler(Function on_success) {
 }
 
 void Connection::start_as_client(const HostPort& address) {
+  frame_limit_ = kMaxReplyBytes;
   resolver_.resolve_address(
       address, kResolveTimeout,
       [this,

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <utility>
 
 namespace twinwarp {
 
@@ -10,13 +11,15 @@ void DiskOwners::set_local_disk(std::uint64_t cluster_id,
                                 std::uint64_t disk_id) {
   table_.set_cluster_id(cluster_id);
   local_disk_id_ = disk_id;
+  adopt_table(std::exchange(foreign_table_, {}));
 }
 
 void DiskOwners::adopt_table(const pb::DiskOwnerTable& table) {
-  if (table.cluster_id() != table_.cluster_id() ||
-      table.epoch() <= table_.epoch()) {
+  if (table.cluster_id() != table_.cluster_id()) {
+    if (table.epoch() > foreign_table_.epoch()) foreign_table_ = table;
     return;
   }
+  if (table.epoch() <= table_.epoch()) return;
   constexpr auto kSerialize = &pb::DiskOwner::SerializeAsString;
   if (!std::ranges::equal(table.owners(), table_.owners(), {}, kSerialize,
                           kSerialize)) {

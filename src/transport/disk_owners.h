@@ -43,6 +43,8 @@ class DiskOwners {
  private:
   std::map<std::uint32_t, std::uint64_t> member_disk_ids_;
   pb::DiskOwnerTable table_;
+  // The newest with another cluster_id, which an empty node may yet adopt.
+  pb::DiskOwnerTable foreign_table_;
   std::uint64_t local_disk_id_ = 0;
   std::uint64_t change_count_ = 0;
 };

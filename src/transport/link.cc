@@ -100,6 +100,7 @@ bool Link::adopt_connection(const std::shared_ptr<Connection>& connection,
       context_.disk_owners.get_table().cluster_id());
   reply.mutable_welcome()->set_disk_id(
       context_.disk_owners.get_local_disk_id());
+  *reply.mutable_disk_owners() = context_.disk_owners.get_table();
   connection_->send_frame(reply.SerializeAsString());
   open_link();
   return true;
@@ -143,8 +144,13 @@ void Link::handle_reply(std::string_view frame) {
 }
 
 bool Link::refuse_former_machine() {
+  const DiskOwners& owners = context_.disk_owners;
+  const TcpNetworkOptions& options = context_.options;
   absl::Status status =
-      context_.disk_owners.check_machine(peer_, peer_disk_id_, peer_address_);
+      owners.check_machine(peer_, peer_disk_id_, peer_address_);
+  // The peer may not know that this machine is a former one.
+  status.Update(owners.check_machine(options.index, owners.get_local_disk_id(),
+                                     options.addresses[options.index]));
   status.Update(
       context_.successors.admit_frame(peer_, peer_cluster_id_, peer_disk_id_));
   if (!status.ok()) fail(std::string(status.message()));

@@ -166,6 +166,41 @@ TEST_F(ReplacedDiskTest, IsAcceptedInTheMachineThatHasTheAddress) {
   EXPECT_THAT(nodes[1].failed_peers, IsEmpty());
 }
 
+TEST_F(ReplacedDiskTest, ClosesItsLinksToANodeThatDoesNotKnowIt) {
+  TestNode& peer = start_node(2);
+  options.addresses[1] = format_host_port({"localhost", ports[1].get_port()});
+  TestNode& former = start_node(1);
+  former.network->get_disk_owners().adopt_table(
+      nodes[0].network->get_disk_owners().get_table());
+  peer.network->send_message(1, Lane::kLive, "join");
+  run_until([&] {
+    return !former.live_messages.empty() || !peer.failed_peers.empty();
+  });
+  EXPECT_THAT(former.live_messages, IsEmpty());
+}
+
+TEST_F(TcpNetworkTest, AnEmptyNodeLearnsALargeTableFromAnyConnection) {
+  constexpr std::uint64_t kClusterId = 9;
+  pb::DiskOwnerTable table;
+  table.set_cluster_id(kClusterId);
+  table.set_epoch(1);
+  for (NodeIndex index = 0; index < 1000; ++index) {
+    pb::DiskOwner& owner = *table.add_owners();
+    owner.set_index(index);
+    owner.add_replaced_disk_ids(5);
+  }
+  DiskOwners& informed = start_node(0).network->get_disk_owners();
+  informed.set_local_disk(kClusterId, 0);
+  informed.adopt_table(table);
+  TestNode& empty = start_node(2);
+  empty.network->send_message(0, Lane::kLive, "genesis");
+  run_until([&] {
+    return !nodes[0].live_messages.empty() || !empty.failed_peers.empty();
+  });
+  empty.network->get_disk_owners().set_local_disk(kClusterId, 7);
+  EXPECT_NE(empty.network->get_disk_owners().find_replacement(999, 5), nullptr);
+}
+
 TEST_F(TcpNetworkTest, PrefersANewDiskToTheMemberThatItWillReplace) {
   TestNode& receiver = start_node(0);
   receiver.network->get_disk_owners().set_member_disk(1, 0);

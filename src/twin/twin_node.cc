@@ -30,8 +30,7 @@ class TwinNode::Implementation {
         messenger_(network, tasks_, options_.incarnation),
         models_(genesis_, options_.model_loader, tasks_),
         versions_(genesis_, options_.index, storage, messenger_, models_) {
-    messenger_.set_identity(options_.index, options_.address,
-                            options_.is_tiebreaker);
+    messenger_.set_identity(options_.index, options_.is_tiebreaker);
   }
 
   absl::Status start() {
