@@ -22,7 +22,8 @@ constexpr Duration kSourceReportInterval = 60 * kMillisecond;
 
 void TreeRelay::start_epoch(const pb::Configuration& configuration) {
   epoch_ = configuration.epoch();
-  is_activated_ = false;
+  // The new epoch may discard the readings behind these; see is_tentative.
+  if (!std::exchange(is_activated_, false)) own_update_.clear_watermarks();
   position_ = find_tree_position(configuration, context_.get_index());
   packet_interval_ =
       std::max(kMeanPacketInterval,

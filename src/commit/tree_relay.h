@@ -20,7 +20,8 @@ class TreeRelay {
  public:
   explicit TreeRelay(const NodeContext& context) : context_(context) {}
 
-  // Discards this node's unsent update, except for its watermarks.
+  // Discards this node's unsent update, except for the watermarks of an
+  // activated epoch.
   void start_epoch(const pb::Configuration& configuration);
   void record_activation() { is_activated_ = true; }
   const TreePosition& get_position() const { return position_; }

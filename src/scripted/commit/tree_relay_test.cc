@@ -85,6 +85,7 @@ TEST_F(TreeRelayTest, SendsFrequentWatermarksInFewPackets) {
 }
 
 TEST_F(TreeRelayTest, KeepsOnlyTheWatermarksOfAnEndedEpoch) {
+  child_tree_.record_activation();
   child_tree_.add_watermark({});
   child_tree_.set_grant({}, /*is_urgent=*/true);
   start_epoch(child_tree_, 10);
@@ -92,6 +93,13 @@ TEST_F(TreeRelayTest, KeepsOnlyTheWatermarksOfAnEndedEpoch) {
   const pb::NodeUpdate update = parse_content(batches_.at(0));
   EXPECT_EQ(update.watermarks_size(), 1);
   EXPECT_FALSE(update.has_grant());
+}
+
+TEST_F(TreeRelayTest, DropsTheWatermarksOfAnEpochThatWasNotActivated) {
+  child_tree_.add_watermark({});
+  start_epoch(child_tree_, 10);
+  cluster_.run_for(100 * kMillisecond);
+  EXPECT_EQ(parse_content(batches_.at(0)).watermarks_size(), 0);
 }
 
 TEST_F(TreeRelayTest, TheRootTakesEachUpdateOnceAndInOrder) {
