@@ -638,7 +638,8 @@ void Coordinator::supervise_epoch() {
       !is_superseded && (supervise_membership() || supervise_primaries());
   machine_.supervise_epoch(
       {.is_demoted = membership_.take_own_demotion(),
-       .is_relieved = self.state() == pb::Member::RELIEVED,
+       .is_relieved = self.state() != pb::Member::ACTIVE &&
+                      membership_.is_impaired(self.index()),
        .needs_new_epoch = is_superseded || has_ended_for_placement_},
       context_.get_running_time());
 }
@@ -655,9 +656,11 @@ bool Coordinator::supervise_membership() {
     return false;
   }
   return is_blocked || membership_.is_change_forced(configuration_, excluded) ||
-         (driver_ && driver_->get_report() &&
-          machine_.may_start_move(driver_->get_commit_time(),
-                                  context_.get_running_time()));
+         (driver_ &&
+          machine_.may_start_move(
+              driver_->get_report() ? std::optional(driver_->get_commit_time())
+                                    : std::nullopt,
+              context_.get_running_time()));
 }
 
 bool Coordinator::supervise_primaries() {

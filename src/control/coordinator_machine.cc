@@ -75,14 +75,13 @@ void CoordinatorMachine::end_epoch() {
   if (outcome_ == Outcome::kPending) outcome_ = Outcome::kContinue;
 }
 
-bool CoordinatorMachine::may_start_move(Time commit_time, Time now) const {
+bool CoordinatorMachine::may_start_move(std::optional<Time> commit_time,
+                                        Time now) const {
   TWINWARP_CHECK(phase_ == Phase::kActive);
-  TWINWARP_CHECK(commit_time >= activation_commit_time_);
+  TWINWARP_CHECK(!commit_time || *commit_time >= activation_commit_time_);
   const Duration phase_age = get_phase_age(now);
-  const bool is_catching_up =
-      commit_time - activation_commit_time_ < phase_age &&
-      phase_age < kMaxCatchUpWait;
-  return !is_catching_up;
+  return phase_age >= kMaxCatchUpWait ||
+         (commit_time && *commit_time - activation_commit_time_ >= phase_age);
 }
 
 std::string CoordinatorMachine::describe_phase_durations() const {

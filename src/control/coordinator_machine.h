@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <string>
 
 #include "base/time.h"
@@ -42,7 +43,7 @@ class CoordinatorMachine {
   struct Supervision {
     // See Membership::take_own_demotion.
     bool is_demoted = false;
-    // This node has no LPs because it is slow.
+    // This node has no LPs, and is slow.
     bool is_relieved = false;
     bool needs_new_epoch = false;
   };
@@ -71,8 +72,10 @@ class CoordinatorMachine {
   void end_epoch();
 
   // Whether commit has caught up since the activation. Consecutive planned
-  // moves would otherwise add up their stalls.
-  bool may_start_move(Time commit_time, Time now) const;
+  // moves would otherwise add up their stalls. `commit_time` is empty until a
+  // wave has ended. The wait is limited, since the move may be what commit
+  // needs.
+  bool may_start_move(std::optional<Time> commit_time, Time now) const;
   // Requires: kActive.
   std::string describe_phase_durations() const;
 

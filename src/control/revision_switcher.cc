@@ -124,27 +124,13 @@ void RevisionSwitcher::start_round(Step step) {
   *directive_.mutable_switches() = context_.genesis.switches();
   const pb::Configuration& configuration =
       proposer_.get_state().configuration();
-  // A node without LPs may be slow, or have a stalled disk. It is awaited only
-  // to complete the quorum, and is evicted if it lags behind the switch.
-  std::set<NodeIndex> awaited_nodes = {context_.get_index()};
-  std::uint32_t voter_count = 1;
-  for (const auto state :
-       {pb::Member::ACTIVE, pb::Member::DRAINED, pb::Member::RELIEVED}) {
-    for (const pb::Member& member : configuration.members()) {
-      const bool is_voter = context_.voters.contains_node(member.index());
-      const bool is_needed =
-          state == pb::Member::ACTIVE ||
-          (is_voter && voter_count < context_.get_quorum_size());
-      if (member.state() == state && is_needed &&
-          awaited_nodes.insert(member.index()).second && is_voter) {
-        ++voter_count;
-      }
-    }
-  }
-  pending_count_ += awaited_nodes.size();
+  pending_nodes_.clear();
+  loaded_voter_count_ = 0;
+  is_round_complete_ = true;
   for (const pb::Member& member : configuration.members()) {
     const NodeIndex node = member.index();
     if (!is_participant(configuration, node)) continue;
+    pending_nodes_.insert(node);
     send_hedged_call<pb::SwitchReport>(
         context_.messenger,
         relayed_nodes_.contains(node)
@@ -152,24 +138,43 @@ void RevisionSwitcher::start_round(Step step) {
             : std::vector{PeerRoute(node)},
         directive_, context_.get_call_timeout(),
         lifetime_.guard_callback(
-            [this, node,
-             is_awaited = awaited_nodes.contains(node)](const auto& report) {
+            [this, node, round = directive_.round()](const auto& report) {
               if (!report.ok()) relayed_nodes_.insert(node);
-              if (is_awaited) handle_report(report);
+              if (round == directive_.round() && pending_nodes_.erase(node) > 0)
+                handle_report(node, report);
             }));
   }
-  // The revision must survive the loss of two control nodes.
-  is_round_complete_ = voter_count >= context_.get_quorum_size();
+}
+
+// A node without LPs may be slow, or have a stalled disk. It is awaited only to
+// complete the quorum, and is evicted if it lags behind the switch.
+bool RevisionSwitcher::is_required(NodeIndex node) const {
+  return node == context_.get_index() ||
+         find_member(proposer_.get_state().configuration(), node)->state() ==
+             pb::Member::ACTIVE;
 }
 
 void RevisionSwitcher::handle_report(
+    NodeIndex node,
     const absl::StatusOr<RoutedReply<pb::SwitchReport>>& report) {
   if (report.ok()) {
     last_reading_time_ =
         std::max(last_reading_time_, report->reply.last_reading_time());
   }
-  is_round_complete_ &= report.ok() && report->reply.is_loaded();
-  if (--pending_count_ == 0) finish_round();
+  const bool is_loaded = report.ok() && report->reply.is_loaded();
+  if (is_required(node)) is_round_complete_ &= is_loaded;
+  if (is_loaded && context_.voters.contains_node(node)) ++loaded_voter_count_;
+  // The revision must survive the loss of two control nodes.
+  const bool has_quorum = loaded_voter_count_ >= context_.get_quorum_size();
+  if (std::ranges::any_of(pending_nodes_, [&](NodeIndex pending) {
+        return is_required(pending) || (is_round_complete_ && !has_quorum &&
+                                        context_.voters.contains_node(pending));
+      })) {
+    return;
+  }
+  pending_nodes_.clear();
+  is_round_complete_ &= has_quorum;
+  finish_round();
 }
 
 void RevisionSwitcher::finish_round() {

@@ -63,7 +63,9 @@ class RevisionSwitcher {
   Time get_next_switch_time() const;
   bool may_start_switch() const;
   void start_round(Step step);
+  bool is_required(NodeIndex node) const;
   void handle_report(
+      NodeIndex node,
       const absl::StatusOr<RoutedReply<pb::SwitchReport>>& report);
   void finish_round();
   void write_switch();
@@ -78,7 +80,8 @@ class RevisionSwitcher {
   Step step_ = Step::kIdle;
   pb::SwitchDirective directive_;
   // Of the current round.
-  std::size_t pending_count_ = 0;
+  std::set<NodeIndex> pending_nodes_;
+  std::uint32_t loaded_voter_count_ = 0;
   bool is_round_complete_ = false;
   Time last_reading_time_ = kMinTime;
   // The participants whose direct link has failed a call.

@@ -222,7 +222,7 @@ bool Membership::needs_new_epoch(const pb::Configuration& current,
   }
   if (has_suspects(current)) return true;
   // A join may wait for long, and a relief must not wait with it.
-  relieve_degraded_nodes();
+  relieve_degraded_nodes(current);
   for (const auto& [index, node] : nodes_) {
     if (can_join(index, ignores_quarantine)) return true;
   }
@@ -245,9 +245,22 @@ bool Membership::is_change_forced(const pb::Configuration& current,
          std::ranges::any_of(choose_states(drained), [&](const auto& entry) {
            const auto [index, state] = entry;
            return (is_member(index) && can_join(index, false)) ||
-                  (state == pb::Member::RELIEVED &&
-                   !list_replica_lps(current, index).empty());
+                  (state != pb::Member::ACTIVE && is_impaired(index) &&
+                   !(list_replica_lps(current, index).empty() &&
+                     list_witness_lps(current, index).empty()));
          });
+}
+
+bool Membership::is_impaired(NodeIndex index) const {
+  const Node& node = nodes_.at(index);
+  return node.relief.end_time > context_.get_running_time() ||
+         (node.is_drained && is_degraded(node) &&
+          std::cmp_less_equal(std::ranges::count_if(nodes_,
+                                                    [this](const auto& entry) {
+                                                      return is_degraded(
+                                                          entry.second);
+                                                    }),
+                              kMaxFaultCount));
 }
 
 void Membership::relieve_node(NodeIndex node) {
@@ -526,12 +539,12 @@ std::optional<NodeIndex> Membership::find_disconnected_node() const {
       ->first;
 }
 
-void Membership::relieve_degraded_nodes() {
+void Membership::relieve_degraded_nodes(const pb::Configuration& current) {
   const Time now = context_.get_running_time();
-  std::vector<NodeIndex> degraded;
+  std::set<NodeIndex> degraded;
   for (const auto& [index, node] : nodes_) {
     if (is_degraded(node) && !node.is_drained) {
-      degraded.push_back(index);
+      degraded.insert(index);
     }
   }
   // Slowness comes and goes, so it counts for longer than a full disk.
@@ -540,7 +553,9 @@ void Membership::relieve_degraded_nodes() {
            !entry.second.is_drained;
   };
   const bool is_slowness_common =
-      std::cmp_greater(std::ranges::count_if(nodes_, was_slow), kMaxFaultCount);
+      std::cmp_greater(std::ranges::count_if(nodes_, was_slow),
+                       kMaxFaultCount) &&
+      !has_blocked_log(current, degraded);
   // Many degraded nodes have a common cause, which moving LPs would not remove.
   if (degraded.size() > kMaxFaultCount) return;
   for (const NodeIndex index : degraded) {

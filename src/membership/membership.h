@@ -49,6 +49,11 @@ class Membership {
   bool is_change_forced(const pb::Configuration& current,
                         const std::set<NodeIndex>& drained) const;
 
+  // Whether `index` is slow or its disk is full, in any state, unless more
+  // nodes have that problem than may be faulty. Nothing should wait for such a
+  // node.
+  bool is_impaired(NodeIndex index) const;
+
   void record_load(NodeIndex index, const pb::MachineLoad& load) {
     nodes_.at(index).load = load;
     detector_.set_task_duration(index, load.task_microseconds() * kMicrosecond);
@@ -124,7 +129,7 @@ class Membership {
   void evict_node(NodeIndex index);
   // Returns the member to evict because no route joins it with others.
   std::optional<NodeIndex> find_disconnected_node() const;
-  void relieve_degraded_nodes();
+  void relieve_degraded_nodes(const pb::Configuration& current);
   // Moves the LPs off `node` for a while, unless too few nodes would remain.
   void relieve_node(NodeIndex node);
   bool is_degraded(const Node& node) const;

@@ -70,6 +70,49 @@ TEST_F(DiskSpaceTest, ARelievedNodeWithAStalledDiskDelaysNoRevision) {
   }
 }
 
+TEST_F(DiskSpaceTest, AReserveNodeWithAStalledDiskDelaysNoRecovery) {
+  ScriptedCluster& cluster = start_cluster();
+  for (const NodeIndex node : {3, 4}) ASSERT_TRUE(set_drained(node, true).ok());
+  cluster.run_for(5 * kSecond);
+  cluster.get_disk(3).is_stalled = true;
+  cluster.stop_nodes({2});
+  const Time start_time = cluster.get_time();
+  ASSERT_TRUE(wait_for_commit(0));
+  EXPECT_LT(cluster.get_time() - start_time, 3 * kSecond);
+}
+
+TEST_F(DiskSpaceTest, ADrainedNodeWithAStalledDiskDelaysNoRevision) {
+  // Node 0 coordinates, and node 4 is the only active voter.
+  for (const NodeIndex stalled : {1}) {
+    ScriptedCluster& cluster = start_cluster({.node_count = 7});
+    for (const NodeIndex node : {0, 1, 2, 3})
+      ASSERT_TRUE(set_drained(node, true).ok());
+    cluster.run_for(5 * kSecond);
+    cluster.get_disk(stalled).is_stalled = true;
+    const auto chosen = cluster.wait_for_result(
+        start_future<pb::VersionSwitch>([&](Callback<pb::VersionSwitch> done) {
+          cluster.get_service(5).apply_revision(create_revision(0, "edit"),
+                                                std::move(done));
+        }),
+        6 * kSecond);
+    ASSERT_TRUE(chosen.ok()) << "stalled=" << stalled << " " << chosen.status();
+  }
+}
+
+TEST_F(DiskSpaceTest, EarlierStallsOfOtherDisksLeaveNoLogBlocked) {
+  ScriptedCluster& cluster = start_cluster();
+  cluster.stop_nodes({4});
+  ASSERT_TRUE(set_drained(3, true).ok());
+  cluster.run_for(5 * kSecond);
+  for (const NodeIndex node : {0, 1, 2})
+    cluster.get_disk(node).is_stalled = true;
+  cluster.run_for(1500 * kMillisecond);
+  for (const NodeIndex node : {0, 1}) cluster.get_disk(node).is_stalled = false;
+  const Time start_time = cluster.get_time();
+  ASSERT_TRUE(wait_for_commit(0, kSecond));
+  EXPECT_LT(cluster.get_time() - start_time, 4 * kSecond);
+}
+
 TEST_F(DiskSpaceTest, UnsyncedCopiesOfARelievedNodeDelayNoDrain) {
   ScriptedCluster& cluster = start_cluster({.node_count = 6});
   cluster.run_for(3 * get_default_settings().segment_duration());

@@ -25,7 +25,7 @@ MUTATIONS = [
     Mutation(
         "move_before_commit_catches_up",
         "control/coordinator_machine.cc",
-        "phase_age < kMaxCatchUpWait",
+        "phase_age >= kMaxCatchUpWait",
         "ORIGINAL && !MUTANT",
     ),
     Mutation(
@@ -38,7 +38,7 @@ MUTATIONS = [
         "seal_void_batches",
         "replication/replica_store.cc",
         "if (replica->is_log_current(end)) result = end;",
-        "ORIGINAL if (MUTANT) result.set_time(end.time());",
+        "MUTANT || ORIGINAL",
     ),
     Mutation(
         "keep_void_batches",
