@@ -13,6 +13,7 @@
 
 #include "absl/functional/function_ref.h"
 #include "placement/placement.h"
+#include "placement/zones.h"
 
 namespace twinwarp {
 namespace {
@@ -54,11 +55,7 @@ class PrimarySelector {
   // Returns whether a previous replica has replaced a member of `lp`, because
   // no replica has the tail.
   bool retain_replica(LpIndex lp) {
-    const auto can_lead = [&](NodeIndex node) {
-      const pb::Member& member = *find_member(configuration_, node);
-      return member.state() == pb::Member::ACTIVE && !member.is_silent() &&
-             has_tail(lp, node);
-    };
+    const auto can_lead = std::bind_front(&PrimarySelector::can_stay, this, lp);
     if (previous_.lps().empty() ||
         std::ranges::any_of(get_replicas(configuration_, lp), can_lead)) {
       return false;
@@ -83,9 +80,41 @@ class PrimarySelector {
     if (replaced == members.end()) replaced = last_replica;
     *replaced = *retained;
     if (replaced > last_replica) std::iter_swap(replaced, last_replica);
-    placement.mutable_replicas()->Assign(members.begin(), last_replica + 1);
-    placement.mutable_witnesses()->Assign(last_replica + 1, members.end());
+    assign_members(members, placement);
     return true;
+  }
+
+  // Returns whether previous members have replaced new ones of `lp`, because
+  // its start record would otherwise wait for a copy of the tail.
+  bool retain_quorum(LpIndex lp) {
+    pb::LpPlacement& placement =
+        *configuration_.mutable_lps(static_cast<int>(lp));
+    // Without a witness, each new member is needed.
+    if (previous_.lps().empty() || placement.witnesses().empty()) return false;
+    std::vector<NodeIndex> members = list_log_members(configuration_, lp);
+    const std::ptrdiff_t replica_count = placement.replicas_size();
+    const auto has_lp_tail =
+        std::bind_front(&PrimarySelector::has_tail, this, lp);
+    bool has_retained = false;
+    for (auto index = std::ssize(members) - 1;
+         index > 0 &&
+         std::ranges::count_if(members, has_lp_tail) < replica_count;
+         --index) {
+      if (has_lp_tail(members[index])) continue;
+      std::vector<NodeIndex> candidates = list_log_members(previous_, lp);
+      // A witness would have to copy the sealed history.
+      if (index < replica_count) candidates.resize(replica_count);
+      const auto retained =
+          std::ranges::find_if(candidates, [&](NodeIndex node) {
+            return can_stay(lp, node) &&
+                   can_replace(members, members[index], node);
+          });
+      if (retained == candidates.end()) continue;
+      members[index] = *retained;
+      has_retained = true;
+    }
+    assign_members(members, placement);
+    return has_retained;
   }
 
   bool is_eligible(LpIndex lp, NodeIndex node) const {
@@ -149,6 +178,32 @@ class PrimarySelector {
   }
 
  private:
+  static void assign_members(const std::vector<NodeIndex>& members,
+                             pb::LpPlacement& placement) {
+    const auto first_witness = members.begin() + placement.replicas_size();
+    placement.mutable_replicas()->Assign(members.begin(), first_witness);
+    placement.mutable_witnesses()->Assign(first_witness, members.end());
+  }
+
+  bool can_stay(LpIndex lp, NodeIndex node) const {
+    const pb::Member& member = *find_member(configuration_, node);
+    return member.state() == pb::Member::ACTIVE && !member.is_silent() &&
+           has_tail(lp, node);
+  }
+
+  // Whether the log would still survive the loss of the zone of `node`.
+  bool can_replace(const std::vector<NodeIndex>& members, NodeIndex replaced,
+                   NodeIndex node) const {
+    const std::string& zone = find_member(configuration_, node)->zone();
+    const auto shares_zone = [&](NodeIndex other) {
+      return other != replaced && !zone.empty() &&
+             find_member(configuration_, other)->zone() == zone;
+    };
+    return std::ranges::count(members, node) == 0 &&
+           std::cmp_less(std::ranges::count_if(members, shares_zone),
+                         kMaxFaultCount);
+  }
+
   const pb::MachineLoad& get_load(NodeIndex node) const {
     return find_member(configuration_, node)->load();
   }
@@ -210,6 +265,7 @@ bool select_primaries(const pb::Configuration& previous,
   std::set<NodeIndex> nodes;
   for (LpIndex lp = 0; std::cmp_less(lp, next.lps_size()); ++lp) {
     has_deferred_move |= selector.retain_replica(lp);
+    has_deferred_move |= selector.retain_quorum(lp);
     const auto& replicas = get_replicas(next, lp);
     nodes.insert(replicas.begin(), replicas.end());
     const auto can_lead = [&](NodeIndex node) {

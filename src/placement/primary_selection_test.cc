@@ -117,17 +117,38 @@ TEST(PrimarySelectionTest, ARestartedPrimaryWaitsUnlessAllHaveRestarted) {
   }
 }
 
-TEST(PrimarySelectionTest, AMoveToOtherNodesRetainsOneReplica) {
+TEST(PrimarySelectionTest, AMoveToOtherNodesRetainsOneReplicaAndAQuorum) {
   const pb::Configuration previous = create_single_lp({0, 1, 2, 3, 4});
   pb::Configuration next = create_single_lp({5, 6, 7, 8, 9});
   next.mutable_members(0)->set_state(pb::Member::DRAINED);
   pb::Configuration zoned = next;
   EXPECT_TRUE(select_primaries(previous, true, next));
-  EXPECT_THAT(list_log_members(next, 0), ElementsAre(1, 6, 5, 8, 9));
+  EXPECT_THAT(list_log_members(next, 0), ElementsAre(1, 6, 5, 3, 2));
 
-  for (const int node : {1, 8, 9}) zoned.mutable_members(node)->set_zone("a");
+  for (const int node : {1, 2, 3, 8, 9})
+    zoned.mutable_members(node)->set_zone("a");
   EXPECT_TRUE(select_primaries(previous, true, zoned));
-  EXPECT_THAT(list_log_members(zoned, 0), ElementsAre(1, 6, 5, 7, 9));
+  EXPECT_THAT(list_log_members(zoned, 0), ElementsAre(1, 6, 5, 4, 2));
+}
+
+TEST(PrimarySelectionTest, EachEpochOfAMoveKeepsAQuorumAndAddsAMember) {
+  for (const std::vector<NodeIndex>& members :
+       {std::vector<NodeIndex>{5, 6, 7, 8, 9}, {5, 6, 7, 8}}) {
+    const pb::Configuration target = create_single_lp(members);
+    pb::Configuration previous = create_single_lp({0, 1, 2, 3, 4});
+    bool has_deferred_move = true;
+    for (std::size_t count = 0; count <= members.size(); ++count) {
+      pb::Configuration next = target;
+      has_deferred_move = select_primaries(previous, true, next);
+      int kept_count = 0;
+      for (const NodeIndex node : list_log_members(previous, 0))
+        kept_count += std::ranges::count(list_log_members(next, 0), node) > 0;
+      EXPECT_GE(kept_count, 3) << "count=" << count;
+      previous = next;
+    }
+    EXPECT_FALSE(has_deferred_move);
+    EXPECT_EQ(list_log_members(previous, 0), members);
+  }
 }
 
 }  // namespace
