@@ -396,6 +396,8 @@ void ReplicaStore::apply_state(const pb::Reset& reset) {
   replica.covered_time = reset.covered_time();
   replica.final_time = reset.final_time();
   replica.position = reset.position();
+  // Its sealer may discard a segment that the next role must store.
+  if (replica.role == LogRole::kWitness) replica.sealer.reset();
   replica.role = LogRole::kNone;
   replica.reset_count = ++reset_count_;
   replica.missing_end_time = kMaxTime;
