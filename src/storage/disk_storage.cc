@@ -31,6 +31,18 @@ constexpr auto kSpaceCacheDuration = 100ms;
 // The pause between two deletions, which leaves the journal to the log's syncs.
 constexpr auto kTrashDeleteInterval = 5ms;
 
+// Of the batches of write_records_ahead, which have no callback.
+constexpr std::uint64_t kCopyId = 0;
+
+// Whether `batch` erases segments, and puts none.
+bool is_segment_erasure(const WriteBatch& batch) {
+  return batch.changes_segments() &&
+         std::ranges::none_of(batch.operations, [](const auto& operation) {
+           return operation.type == WriteBatch::Operation::Type::kPut &&
+                  operation.key.starts_with(kSegmentPrefix);
+         });
+}
+
 absl::Status get_conversion_error() {
   return absl::AbortedError("the data directory has to be converted");
 }
@@ -139,24 +151,49 @@ void DiskStorage::run_segment_writer() {
   pthread_setname_np(pthread_self(), "segment-writer");
   for (std::vector<QueuedBatch> batches;
        !(batches = take_batches(segment_queue_)).empty();) {
-    if (const absl::Status status = write_segments(batches); !status.ok()) {
-      return post_(
-          lifetime_.guard_callback([this, status] { record_failure(status); }));
-    }
-    {
-      const std::lock_guard lock(mutex_);
-      for (QueuedBatch& queued : batches) {
-        --segment_batch_count_;
-        if (!queued.batch.can_be_overtaken()) --barrier_count_;
-        log_queue_.batches.push_back(std::move(queued));
+    // A record may list a segment only while its file has it. So records follow
+    // the segments that their batch puts, and precede its erasures.
+    for (auto begin = batches.begin(); begin != batches.end();) {
+      const bool is_erasure = is_segment_erasure(begin->batch);
+      const std::span<QueuedBatch> run(
+          begin, std::find_if(begin, batches.end(), [&](const auto& queued) {
+            return is_segment_erasure(queued.batch) != is_erasure;
+          }));
+      begin += std::ssize(run);
+      if (is_erasure && !write_records_ahead(run)) return;
+      if (const absl::Status status = write_segments(run); !status.ok()) {
+        return post_(lifetime_.guard_callback(
+            [this, status] { record_failure(status); }));
       }
+      pass_to_log_writer(run);
     }
-    log_queue_.has_batches.notify_one();
   }
 }
 
-absl::Status DiskStorage::write_segments(
-    const std::vector<QueuedBatch>& batches) {
+bool DiskStorage::write_records_ahead(std::span<const QueuedBatch> batches) {
+  std::unique_lock lock(mutex_);
+  for (const QueuedBatch& queued : batches)
+    log_queue_.batches.push_back({kCopyId, queued.batch});
+  unwritten_copy_count_ = std::ssize(batches);
+  log_queue_.has_batches.notify_one();
+  segment_queue_.has_batches.wait(
+      lock, [this] { return is_stopping_ || unwritten_copy_count_ == 0; });
+  return !is_stopping_;
+}
+
+void DiskStorage::pass_to_log_writer(std::span<QueuedBatch> batches) {
+  {
+    const std::lock_guard lock(mutex_);
+    for (QueuedBatch& queued : batches) {
+      --segment_batch_count_;
+      if (!queued.batch.can_be_overtaken()) --barrier_count_;
+      log_queue_.batches.push_back(std::move(queued));
+    }
+  }
+  log_queue_.has_batches.notify_one();
+}
+
+absl::Status DiskStorage::write_segments(std::span<const QueuedBatch> batches) {
   // By LP and file.
   std::map<std::pair<std::uint64_t, std::uint64_t>, SegmentViews> puts;
   const auto write_puts = [&]() -> absl::Status {
@@ -211,6 +248,12 @@ void DiskStorage::run_log_writer() {
       for (const auto& [type, key, argument] : batch.operations) {
         if (key.starts_with(kLogPrefix)) byte_count += argument->size();
       }
+    }
+    if (const auto count = std::ranges::count(ids, kCopyId);
+        count > 0 && status.ok()) {
+      const std::lock_guard lock(mutex_);
+      unwritten_copy_count_ -= count;
+      segment_queue_.has_batches.notify_one();
     }
     post_(lifetime_.guard_callback(
         [this, ids = std::move(ids), status] { finish_writes(ids, status); }));

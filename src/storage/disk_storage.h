@@ -9,6 +9,7 @@
 #include <map>
 #include <memory>
 #include <mutex>
+#include <span>
 #include <thread>
 #include <vector>
 
@@ -90,7 +91,11 @@ class DiskStorage : public Storage {
   // Blocks. Returns none when the storage is stopping.
   std::vector<QueuedBatch> take_batches(WriteQueue& queue);
   void run_segment_writer();
-  absl::Status write_segments(const std::vector<QueuedBatch>& batches);
+  // Blocks until the log writer has synced copies of `batches`. Returns false
+  // when the storage is stopping.
+  bool write_records_ahead(std::span<const QueuedBatch> batches);
+  absl::Status write_segments(std::span<const QueuedBatch> batches);
+  void pass_to_log_writer(std::span<QueuedBatch> batches);
   void run_log_writer();
   absl::Status write_records(const std::vector<QueuedBatch>& batches);
   void finish_writes(const std::vector<std::uint64_t>& ids,
@@ -136,6 +141,8 @@ class DiskStorage : public Storage {
   // that cannot be overtaken.
   std::size_t segment_batch_count_ = 0;
   std::size_t barrier_count_ = 0;
+  // See write_records_ahead.
+  std::ptrdiff_t unwritten_copy_count_ = 0;
   std::condition_variable has_verify_requests_;
   std::deque<VerifyRequest> verify_requests_;
   std::condition_variable has_idle_tasks_;

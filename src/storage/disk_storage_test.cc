@@ -154,16 +154,37 @@ TEST_F(DiskStorageTest, RunsCallbacksInOrderAndNotAfterDestruction) {
   EXPECT_EQ(io_context.poll(), 1);
 }
 
-TEST_F(DiskStorageTest, StopsAfterAFailedWriteAndKeepsEarlierWrites) {
-  ASSERT_TRUE(reopen_storage().ok());
-  ASSERT_TRUE(put_value("early", "value"));
+void run_with_file_size_limit(rlim_t limit_bytes,
+                              absl::FunctionRef<void()> run) {
   std::signal(SIGXFSZ, SIG_IGN);
   rlimit original{};
   getrlimit(RLIMIT_FSIZE, &original);
-  const rlimit lowered{100000, original.rlim_max};
+  const rlimit lowered{limit_bytes, original.rlim_max};
   setrlimit(RLIMIT_FSIZE, &lowered);
-  EXPECT_FALSE(put_value("large", std::string(200000, 'x')));
+  run();
   setrlimit(RLIMIT_FSIZE, &original);
+}
+
+TEST_F(DiskStorageTest, ErasesNoSegmentBeforeTheRecordsOfItsBatchAreDurable) {
+  ASSERT_TRUE(reopen_storage().ok());
+  ASSERT_TRUE(put_value(get_segment_key(0, 0), "segment"));
+  WriteBatch batch;
+  batch.erase_range(get_segment_key(0, 0), get_segment_key(1, 0));
+  batch.put("list", std::string(200000, 'x'));
+  run_with_file_size_limit(100000,
+                           [&] { EXPECT_FALSE(write_and_wait(batch)); });
+
+  ASSERT_TRUE(reopen_storage().ok());
+  EXPECT_EQ(storage->read("list"), std::nullopt);
+  EXPECT_EQ(storage->read(get_segment_key(0, 0)), "segment");
+}
+
+TEST_F(DiskStorageTest, StopsAfterAFailedWriteAndKeepsEarlierWrites) {
+  ASSERT_TRUE(reopen_storage().ok());
+  ASSERT_TRUE(put_value("early", "value"));
+  run_with_file_size_limit(100000, [this] {
+    EXPECT_FALSE(put_value("large", std::string(200000, 'x')));
+  });
   EXPECT_TRUE(absl::IsUnavailable(storage->get_failure()));
   EXPECT_FALSE(put_value("late", "value"));
 
