@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/steady_timer.hpp>
 #include <chrono>
@@ -15,15 +16,17 @@ namespace twinwarp {
 // journal/query-flow-control.md.
 class HandshakePacer : public boost::asio::io_context::service {
  public:
-  // An Asio executor for the steps of a handshake.
+  using Step = absl::AnyInvocable<void()>;
+
+  // An Asio executor for the steps of a handshake that has begun.
   struct Executor {
     bool operator==(const Executor&) const noexcept = default;
     Executor require(boost::asio::execution::blocking_t::never_t) const {
       return *this;
     }
-    void execute(absl::AnyInvocable<void()> step) const {
-      pacer->steps_.push_back(std::move(step));
-      if (pacer->steps_.size() == 1) pacer->schedule_step();
+    void execute(Step step) const {
+      pacer->later_steps_.push_back(std::move(step));
+      pacer->schedule_steps();
     }
 
     HandshakePacer* pacer;
@@ -34,28 +37,59 @@ class HandshakePacer : public boost::asio::io_context::service {
   explicit HandshakePacer(boost::asio::io_context& owner)
       : service(owner), timer_(owner) {}
 
- private:
-  void shutdown() override { steps_.clear(); }
+  // `step` runs once no handshake that has begun can advance, so that those
+  // finish however many clients wait.
+  void post_first_step(Step step) {
+    first_steps_.push_back(std::move(step));
+    schedule_steps();
+  }
 
-  void schedule_step() {
-    timer_.async_wait([this](const boost::system::error_code& /*error*/) {
-      constexpr int kPauseFactor = 2;
-      // A longer step was suspended.
-      constexpr std::chrono::nanoseconds kMaxStepDuration =
-          std::chrono::milliseconds(10);
-      const auto start_time = std::chrono::steady_clock::now();
-      steps_.front()();
-      steps_.pop_front();
-      timer_.expires_after(
-          kPauseFactor * std::min(std::chrono::steady_clock::now() - start_time,
-                                  kMaxStepDuration));
-      if (!steps_.empty()) schedule_step();
-    });
+ private:
+  using SteadyClock = std::chrono::steady_clock;
+
+  void shutdown() override {
+    later_steps_.clear();
+    first_steps_.clear();
+  }
+
+  bool has_steps() const {
+    return !later_steps_.empty() || !first_steps_.empty();
+  }
+
+  void schedule_steps() {
+    if (!has_steps() || std::exchange(is_scheduled_, true)) return;
+    timer_.async_wait(
+        [this](const boost::system::error_code& /*error*/) { run_steps(); });
+  }
+
+  void run_steps() {
+    constexpr int kPauseFactor = 2;
+    constexpr SteadyClock::duration kMaxCredit = std::chrono::milliseconds(2);
+    // A longer run was suspended.
+    constexpr SteadyClock::duration kMaxRunDuration =
+        std::chrono::milliseconds(10);
+    const auto start_time = SteadyClock::now();
+    // A busy thread exceeds the pause, which permits further steps.
+    const auto end_time =
+        start_time +
+        std::min((start_time - timer_.expiry()) / kPauseFactor, kMaxCredit);
+    do {
+      auto& steps = later_steps_.empty() ? first_steps_ : later_steps_;
+      steps.front()();
+      steps.pop_front();
+    } while (has_steps() && SteadyClock::now() < end_time);
+    timer_.expires_after(
+        kPauseFactor *
+        std::min(SteadyClock::now() - start_time, kMaxRunDuration));
+    is_scheduled_ = false;
+    schedule_steps();
   }
 
   // Expires when the next step may run.
   boost::asio::steady_timer timer_;
-  std::deque<absl::AnyInvocable<void()>> steps_;
+  bool is_scheduled_ = false;
+  std::deque<Step> later_steps_;
+  std::deque<Step> first_steps_;
 };
 
 }  // namespace twinwarp

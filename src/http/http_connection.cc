@@ -42,6 +42,9 @@ static_assert(kBodyFragmentBytes <= kUncountedBodyBytes);
 // How long the rest of a refused request is discarded. Closing earlier would
 // reset the connection before the client has read the response.
 constexpr Duration kLingerTimeout = 5 * kSecond;
+// This many connections past kMaxConnectionCount get a response. A further one
+// closes the oldest of them.
+constexpr std::size_t kMaxRefusingConnectionCount = 128;
 
 HttpResponse create_too_large_response(std::string_view part, std::size_t limit,
                                        int status) {
@@ -91,14 +94,17 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   ~Connection() { group_->sockets.erase(&stream_.socket()); }
 
-  void start_session() {
+  void start_session(std::string_view handshake_input) {
     error_code ignored;
     stream_.socket().set_option(tcp::no_delay(true), ignored);
     if (!group_->tls_context) return read_header();
     tls_stream_.emplace(stream_, *group_->tls_context);
     set_timeout(kTransferTimeout);
+    // The buffer keeps the input beyond its size, so read_header ignores it.
+    const auto input = buffer_.prepare(handshake_input.size());
+    asio::buffer_copy(input, asio::buffer(handshake_input));
     tls_stream_->async_handshake(
-        asio::ssl::stream_base::server,
+        asio::ssl::stream_base::server, input,
         asio::bind_executor(HandshakePacer::Executor{group_->handshake_pacer},
                             continue_with(&Connection::read_header)));
   }
@@ -445,9 +451,15 @@ bool ConnectionGroup::evict_socket(
 }
 
 void serve_connection(tcp::socket socket,
-                      std::shared_ptr<ConnectionGroup> group) {
+                      std::shared_ptr<ConnectionGroup> group,
+                      std::string_view handshake_input) {
+  if (group->sockets.size() >=
+      kMaxConnectionCount + kMaxRefusingConnectionCount) {
+    group->evict_socket(
+        [](const SocketUsage& usage) { return usage.is_over_limit; });
+  }
   std::make_shared<Connection>(std::move(socket), std::move(group))
-      ->start_session();
+      ->start_session(handshake_input);
 }
 
 }  // namespace twinwarp

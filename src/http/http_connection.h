@@ -5,6 +5,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <memory>
+#include <string_view>
 
 #include "absl/container/flat_hash_map.h"
 #include "absl/functional/function_ref.h"
@@ -51,8 +52,10 @@ struct ConnectionGroup {
   std::array<BodyQuotas, kRequestClassCount> quotas;
 };
 
-// Serves requests on `socket` until it closes.
+// Serves requests on `socket` until it closes. With TLS, `handshake_input` has
+// what was read from it already.
 void serve_connection(boost::asio::ip::tcp::socket socket,
-                      std::shared_ptr<ConnectionGroup> group);
+                      std::shared_ptr<ConnectionGroup> group,
+                      std::string_view handshake_input = {});
 
 }  // namespace twinwarp

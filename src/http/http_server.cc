@@ -7,9 +7,10 @@
 #include <boost/asio/steady_timer.hpp>
 #include <boost/endian/conversion.hpp>
 #include <chrono>
+#include <optional>
 #include <utility>
 
-#include "http/handshake_pacer.h"
+#include "http/handshake_queue.h"
 #include "http/http_connection.h"
 #include "http/limits.h"
 
@@ -20,10 +21,9 @@ namespace asio = boost::asio;
 using asio::ip::tcp;
 using boost::system::error_code;
 
-// This many connections past kMaxConnectionCount get a response. A further one
-// closes the oldest of them.
-constexpr std::size_t kMaxRefusingConnectionCount = 128;
 constexpr std::chrono::milliseconds kAcceptRetryDelay(100);
+// Bounds the work for clients that reconnect as soon as they are displaced.
+constexpr std::chrono::milliseconds kFullQueueAcceptDelay(1);
 
 // Some systems' clients begin with a P-384 key, which takes the server eight
 // times as long. OpenSSL asks for another only if it lacks the client's group.
@@ -56,14 +56,9 @@ class HttpServer::Listener : public std::enable_shared_from_this<Listener> {
     acceptor.async_accept([self = shared_from_this()](const error_code& error,
                                                       tcp::socket socket) {
       if (!self->acceptor.is_open()) return;
-      if (error) return self->retry_accept(error);
-      if (self->group->sockets.size() >=
-          kMaxConnectionCount + kMaxRefusingConnectionCount) {
-        self->group->evict_socket(
-            [](const SocketUsage& usage) { return usage.is_over_limit; });
-      }
-      serve_connection(std::move(socket), self->group);
-      self->accept_connection();
+      if (!error) return self->add_socket(std::move(socket));
+      spdlog::warn("cannot accept an HTTP connection: {}", error.message());
+      self->accept_after_delay(kAcceptRetryDelay);
     });
   }
 
@@ -72,19 +67,31 @@ class HttpServer::Listener : public std::enable_shared_from_this<Listener> {
     error_code ignored;
     acceptor.close(ignored);
     retry_timer_.cancel();
+    handshake_queue.reset();
     for (const auto& [socket, usage] : group->sockets) socket->close(ignored);
   }
 
   tcp::acceptor acceptor;
   std::shared_ptr<ConnectionGroup> group = std::make_shared<ConnectionGroup>();
+  // Only with TLS.
+  std::optional<HandshakeQueue> handshake_queue;
 
  private:
-  void retry_accept(const error_code& cause) {
-    spdlog::warn("cannot accept an HTTP connection: {}", cause.message());
-    retry_timer_.expires_after(kAcceptRetryDelay);
+  void add_socket(tcp::socket socket) {
+    if (!handshake_queue) {
+      serve_connection(std::move(socket), group);
+      return accept_connection();
+    }
+    handshake_queue->add_socket(std::move(socket));
+    if (!handshake_queue->is_full()) return accept_connection();
+    accept_after_delay(kFullQueueAcceptDelay);
+  }
+
+  void accept_after_delay(std::chrono::milliseconds delay) {
+    retry_timer_.expires_after(delay);
     retry_timer_.async_wait(
         [self = shared_from_this()](const error_code& error) {
-          if (!error) self->accept_connection();
+          if (!error && self->acceptor.is_open()) self->accept_connection();
         });
   }
 
@@ -115,6 +122,11 @@ absl::Status HttpServer::enable_tls(const std::string& certificate_file,
     tls_context->use_certificate_chain_file(certificate_file);
     tls_context->use_private_key_file(private_key_file, context::pem);
     listener_->group->tls_context = std::move(tls_context);
+    listener_->handshake_queue.emplace(
+        *listener_->group->handshake_pacer, kMaxWaitingHandshakeCount,
+        [group = listener_->group](tcp::socket socket, std::string_view input) {
+          serve_connection(std::move(socket), group, input);
+        });
     return absl::OkStatus();
   } catch (const boost::system::system_error& error) {
     return absl::InvalidArgumentError(fmt::format(
@@ -167,7 +179,9 @@ std::size_t HttpServer::get_body_bytes() const {
 }
 
 std::size_t HttpServer::get_connection_count() const {
-  return listener_->group->sockets.size();
+  const auto& queue = listener_->handshake_queue;
+  return listener_->group->sockets.size() +
+         (queue ? queue->get_socket_count() : 0);
 }
 
 }  // namespace twinwarp

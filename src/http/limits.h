@@ -22,6 +22,8 @@ inline constexpr std::size_t kMaxBufferedResponseBytes = 64 << 20;
 inline constexpr std::size_t kMaxSourceNameBytes = 128;
 inline constexpr int kMaxJsonDepth = 32;
 inline constexpr std::size_t kMaxConnectionCount = 2048;
+// In addition: those whose TLS handshake has not begun.
+inline constexpr std::size_t kMaxWaitingHandshakeCount = 2048;
 // For a request's header, including the idle time before it.
 inline constexpr Duration kIdleTimeout = 2 * kMinute;
 // For a request's body, and for each write of a response.
