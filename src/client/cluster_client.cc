@@ -25,6 +25,9 @@ constexpr Duration kIdleConnectionTimeout = 30 * kSecond;
 constexpr RetryPolicy kRequestRetryPolicy{.initial_delay = 5 * kMillisecond,
                                           .max_delay = 100 * kMillisecond};
 constexpr Duration kMaxHedgeDelay = 2 * kSecond;
+// Each copy of a command is audited, and waits for the same control nodes. So
+// one is sent only after the silence that gets a node evicted.
+constexpr Duration kCommandHedgeDelay = kSecond;
 // Allows for a link of 1 MB/s, so that hedging does not congest it further.
 constexpr Duration kHedgeDelayPerByte = kMicrosecond;
 // For this long after a Retry-After, a request is hedged only once a node that
@@ -72,7 +75,9 @@ class ClusterClient::HedgedRequest final : public PendingRequest {
         request_(std::move(request)),
         done_(std::move(done)),
         timer_(client.io_context_),
-        hedge_delay_(client.get_hedge_delay(client.options_.hedge_delay)),
+        hedge_delay_(client.get_hedge_delay(
+            std::max(client.options_.hedge_delay,
+                     request_.method == "DELETE" ? kCommandHedgeDelay : 0))),
         transfer_delay_(std::ssize(request_.body) * kHedgeDelayPerByte) {
     // Only a cluster on loopback addresses has no TLS.
     if (request_.allows_compression &&

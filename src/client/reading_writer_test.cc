@@ -223,6 +223,27 @@ TEST_F(ReadingWriterTest, TheStandbyReplacesAnUnresponsivePrimary) {
   writer.reset();
 }
 
+TEST(ClusterClientTest, RepeatsAnUnansweredDeleteOnlyAfterASecond) {
+  boost::asio::io_context io_context;
+  int request_count = 0;
+  const auto count_request = [&](const auto& /*request*/) {
+    ++request_count;
+    return std::optional<ClientResponse>();
+  };
+  const MockNode first(io_context, count_request);
+  const MockNode second(io_context, count_request);
+  ClusterClient client(io_context,
+                       {.urls = {first.get_url(), second.get_url()}});
+  const auto start_time = std::chrono::steady_clock::now();
+
+  const auto request = client.send_until_decided(
+      0, {.method = "DELETE", .target = "/v1/sources/a"}, [](const auto&) {});
+  while (request_count < 2) io_context.run_one();
+
+  EXPECT_GE(std::chrono::steady_clock::now() - start_time,
+            std::chrono::seconds(1));
+}
+
 TEST_F(ReadingWriterTest, AStallOfAllNodesUsesOnlyTheChainOfStandbys) {
   for (int index = 2; index < 8; ++index) {
     nodes.emplace_back(io_context, [this, index](const auto& request) {

@@ -151,7 +151,8 @@ void VoterLoad::cut_zone(NodeIndex member) {
   }
 }
 
-// As in AccessService. The client repeats a request that fails.
+// As in AccessService, but each node copies the tokens from the voters itself.
+// The client repeats a request that fails.
 void VoterLoad::close_source(NodeIndex node, const std::string& source) {
   ++pending_request_count_;
   VoterTable& table = *cluster_.get_machine(node).table;
@@ -163,10 +164,10 @@ void VoterLoad::close_source(NodeIndex node, const std::string& source) {
   const auto finish_request = [=, this, &table](const absl::Status& status) {
     pb::TableRows final_rows = rows;
     final_rows.mutable_rows(0)->set_version(2);
-    table.write_rows(final_rows, status.ok() ? kMinute : kAuditTimeout,
-                     [this, status](const absl::Status&) {
-                       if (status.ok()) --pending_request_count_;
-                     });
+    table.forward_rows(final_rows, status.ok() ? kMinute : kAuditTimeout,
+                       [this, status](const absl::Status&) {
+                         if (status.ok()) --pending_request_count_;
+                       });
     if (status.ok()) return;
     ++result_.failed_request_count;
     table.get_tasks().schedule_timer(100 * kMillisecond, [=, this] {
@@ -183,7 +184,7 @@ void VoterLoad::close_source(NodeIndex node, const std::string& source) {
                                               absl::OkStatus);
     }
   };
-  table.write_rows(rows, kAuditTimeout, finish_step);
+  table.forward_rows(rows, kAuditTimeout, finish_step);
   table.copy_rows({kTokenRowPrefix}, get_prefix_end(kTokenRowPrefix),
                   finish_step);
 }

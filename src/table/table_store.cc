@@ -38,24 +38,31 @@ void TableStore::merge_rows(
     const google::protobuf::RepeatedPtrField<pb::TableRow>& rows,
     std::function<void()> on_durable) {
   trim_cache();
-  std::set<std::string> modified_page_keys;
   for (const pb::TableRow& row : rows) {
     const auto page = find_page(row.key());
     if (!merge_row(row, load_page(page))) continue;
-    modified_page_keys.insert(*page);
+    modified_page_keys_.insert(*page);
     if (row_listener_) row_listener_(row);
   }
-  if (modified_page_keys.empty()) {
-    if (!on_durable) return;
-    if (pending_write_count_ == 0) return on_durable();
-  }
+  if (on_durable) durability_callbacks_.push_back(std::move(on_durable));
+  if (!is_writing_) write_modified_pages();
+}
+
+void TableStore::write_modified_pages() {
+  const auto run_callbacks = [callbacks =
+                                  std::exchange(durability_callbacks_, {})] {
+    for (const auto& callback : callbacks) callback();
+  };
+  if (modified_page_keys_.empty()) return run_callbacks();
   WriteBatch batch;
-  for (const std::string& key : modified_page_keys) add_page_writes(key, batch);
-  ++pending_write_count_;
-  // An empty batch still waits for the earlier ones.
-  storage_.write(std::move(batch), [this, on_durable = std::move(on_durable)] {
-    --pending_write_count_;
-    if (on_durable) on_durable();
+  for (const std::string& key : std::exchange(modified_page_keys_, {}))
+    add_page_writes(key, batch);
+  is_writing_ = true;
+  storage_.write(std::move(batch), [this, run_callbacks] {
+    run_callbacks();
+    is_writing_ = false;
+    trim_cache();
+    write_modified_pages();
   });
 }
 
@@ -113,8 +120,10 @@ void TableStore::add_page_writes(std::string page_key, WriteBatch& batch) {
 }
 
 void TableStore::trim_cache() {
-  if (pending_write_count_ == 0 && cached_pages_.size() > kMaxCachedPageCount)
-    cached_pages_.clear();
+  if (is_writing_ || cached_pages_.size() <= kMaxCachedPageCount) return;
+  std::erase_if(cached_pages_, [this](const auto& page) {
+    return !modified_page_keys_.contains(page.first);
+  });
 }
 
 }  // namespace twinwarp

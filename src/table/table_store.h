@@ -6,6 +6,7 @@
 #include <map>
 #include <set>
 #include <string>
+#include <vector>
 
 #include "storage/storage.h"
 #include "table/table.pb.h"
@@ -34,7 +35,7 @@ class TableStore {
   }
 
   // `on_durable` runs once all rows of this store are durable, which may be
-  // within the call.
+  // within the call. The calls during one write share the next.
   void merge_rows(const google::protobuf::RepeatedPtrField<pb::TableRow>& rows,
                   std::function<void()> on_durable = {});
 
@@ -48,6 +49,7 @@ class TableStore {
     return std::prev(page_keys_.upper_bound(key));
   }
   RowMap& load_page(PageIterator page);
+  void write_modified_pages();
   // Splits the page while it is too large.
   void add_page_writes(std::string page_key, WriteBatch& batch);
   void trim_cache();
@@ -55,9 +57,12 @@ class TableStore {
   Storage& storage_;
   // The first page has the key "".
   std::set<std::string> page_keys_ = {""};
-  // Has every page with a pending write.
+  // Has every page that is modified or being written.
   std::map<std::string, RowMap> cached_pages_;
-  std::size_t pending_write_count_ = 0;
+  // These two are for the next write.
+  std::set<std::string> modified_page_keys_;
+  std::vector<std::function<void()>> durability_callbacks_;
+  bool is_writing_ = false;
   std::function<void(const pb::TableRow&)> row_listener_;
 };
 

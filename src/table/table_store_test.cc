@@ -71,5 +71,32 @@ TEST(TableStoreTest, MergesInAnyOrderAndAfterPagesAreLostOrOutdated) {
   EXPECT_EQ(read_all_rows(damaged), expected);
 }
 
+TEST(TableStoreTest, MergesDuringOneWriteShareTheNext) {
+  struct CountingStorage : MemoryStorage {
+    void write(WriteBatch batch, std::function<void()> on_durable) override {
+      ++write_count;
+      MemoryStorage::write(std::move(batch), std::move(on_durable));
+    }
+    int write_count = 0;
+  } storage;
+  TableStore store(storage);
+  constexpr int kRowCount = 100;
+  int durable_count = 0;
+  for (int index = 0; index < kRowCount; ++index) {
+    pb::TableRows rows;
+    rows.add_rows()->set_key(fmt::format("{:03}", index));
+    store.merge_rows(rows.rows(), [&] { ++durable_count; });
+  }
+  EXPECT_EQ(durable_count, 0);
+
+  storage.sync_writes();
+  storage.sync_writes();
+
+  EXPECT_EQ(durable_count, kRowCount);
+  EXPECT_EQ(storage.write_count, 2);
+  TableStore reopened(storage);
+  EXPECT_EQ(read_all_rows(reopened).size(), kRowCount);
+}
+
 }  // namespace
 }  // namespace twinwarp

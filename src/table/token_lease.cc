@@ -4,6 +4,8 @@
 #include <memory>
 
 #include "placement/tree.h"
+#include "rpc/hedged_call.h"
+#include "rpc/retry.h"
 #include "storage/file_bytes.h"
 #include "table/table_keys.h"
 
@@ -13,6 +15,7 @@ namespace {
 constexpr Duration kLeaseRenewalInterval = kSecond;
 constexpr Duration kLeaseWaitTimeout = 2500 * kMillisecond;
 constexpr Duration kLeaseRetryDelay = 20 * kMillisecond;
+constexpr RetryPolicy kLeaseRetryPolicy = {.max_delay = 100 * kMillisecond};
 constexpr Duration kTokenWriteTimeout = 2500 * kMillisecond;
 // The holder's share of kTokenLeaseDuration. The rest is for clocks that run at
 // different rates.
@@ -20,6 +23,11 @@ constexpr Duration kHeldLeaseDuration = kTokenLeaseDuration / 10 * 9;
 
 std::uint64_t compute_rows_digest(const pb::TableRows& rows) {
   return hash_bytes(rows.SerializeAsString());
+}
+
+absl::Status create_lease_error() {
+  return absl::UnavailableError(
+      "this node cannot renew its lease on the tokens");
 }
 
 }  // namespace
@@ -36,7 +44,19 @@ pb::TableRows read_token_rows(TableStore& store) {
 }
 
 TokenLease::TokenLease(TwinService& twin, const Clock& clock, VoterTable& table)
-    : twin_(twin), clock_(clock), table_(table) {
+    : twin_(twin),
+      clock_(clock),
+      table_(table),
+      new_copies_(table.get_tasks(),
+                  {.send_batch =
+                       [this](const pb::Empty&, Duration timeout, auto done) {
+                         request_new_copy(
+                             timeout, [done](const absl::Status& status) {
+                               status.ok() ? done(pb::Empty()) : done(status);
+                             });
+                       },
+                   .merge_request = [](const auto&, auto&) { return true; },
+                   .create_timeout_error = create_lease_error}) {
   table.get_tasks().schedule_timer(0, [this] { renew_periodically(); });
   twin.get_messenger()
       .register_service<pb::TokenLeaseRequest, pb::TokenLeaseReply>(
@@ -51,7 +71,7 @@ TokenLease::TokenLease(TwinService& twin, const Clock& clock, VoterTable& table)
                 result.clear_rows();
               reply(std::move(result));
             };
-            request.needs_new_copy() ? await_new_copy(lend_lease)
+            request.needs_new_copy() ? renew_lease(lend_lease)
                                      : await_lease(lend_lease);
           });
 }
@@ -62,8 +82,7 @@ void TokenLease::await_lease(const StatusCallback& done) {
   waiters_.push_back(waiter);
   table_.get_tasks().schedule_timer(kLeaseWaitTimeout, [this, waiter] {
     if (std::erase(waiters_, waiter) == 0) return;
-    (*waiter)(absl::UnavailableError(
-        "this node cannot renew its lease on the tokens"));
+    (*waiter)(create_lease_error());
   });
 }
 
@@ -74,50 +93,60 @@ void TokenLease::extend_lease(Time expiry_time) {
     (*waiter)(absl::OkStatus());
 }
 
-void TokenLease::await_new_copy(const StatusCallback& done) {
-  copy_waiters_.push_back(done);
-  if (!is_copy_requested_) request_new_copy();
+void TokenLease::renew_lease(const StatusCallback& done) {
+  run_with_retries<pb::Empty>(
+      table_.get_tasks(),
+      RetrySchedule(kLeaseRetryPolicy,
+                    table_.get_tasks().get_running_time() + kLeaseWaitTimeout),
+      [this](Duration timeout, int, Callback<pb::Empty> finish) {
+        new_copies_.submit_request({}, timeout, std::move(finish));
+      },
+      [done](const absl::StatusOr<pb::Empty>& result) {
+        done(result.status());
+      });
 }
 
-void TokenLease::request_new_copy() {
-  is_copy_requested_ = !copy_waiters_.empty();
-  if (!is_copy_requested_) return;
-  request_lease(/*needs_new_copy=*/true,
-                [this, waiters = std::exchange(copy_waiters_, {})](
-                    const absl::Status& status) {
-                  for (const StatusCallback& waiter : waiters) waiter(status);
-                  request_new_copy();
-                });
-}
-
-void TokenLease::request_lease(bool needs_new_copy,
-                               const StatusCallback& done) {
+void TokenLease::request_new_copy(Duration timeout,
+                                  const StatusCallback& done) {
   if (twin_.get_configuration().epoch() == 0)
     return done(absl::UnavailableError("this node has no epoch yet"));
+  const std::vector<PeerRoute> relays = table_.list_relays();
+  if (relays.empty()) return copy_from_voters(done);
+  call_parents(relays, /*needs_new_copy=*/true, timeout, done);
+}
+
+void TokenLease::borrow_lease(const StatusCallback& done) {
   const std::vector<NodeIndex> parents =
       find_tree_position(twin_.get_configuration(), twin_.get_node_index())
           .parents;
-  if (parents.empty()) return renew_lease(done);
+  if (parents.empty()) return copy_from_voters(done);
+  call_parents({parents[failure_count_ % parents.size()]},
+               /*needs_new_copy=*/false, kLeaseRenewalInterval, done);
+}
+
+void TokenLease::call_parents(const std::vector<PeerRoute>& parents,
+                              bool needs_new_copy, Duration timeout,
+                              const StatusCallback& done) {
   pb::TokenLeaseRequest request;
   request.set_needs_new_copy(needs_new_copy);
   request.set_known_digest(
       compute_rows_digest(read_token_rows(table_.get_store())));
-  twin_.get_messenger().call_peer<pb::TokenLeaseReply>(
-      parents[failure_count_ % parents.size()], Lane::kLive, request,
-      needs_new_copy ? kLeaseWaitTimeout : kLeaseRenewalInterval,
+  send_hedged_call<pb::TokenLeaseReply>(
+      twin_.get_messenger(), parents, request, timeout,
       [this, done, request_time = clock_.get_monotonic_time()](
-          const absl::StatusOr<pb::TokenLeaseReply>& reply) {
-        if (reply.ok()) {
-          if (reply->has_rows())
-            table_.get_store().merge_rows(reply->rows().rows());
-          extend_lease(request_time + reply->duration());
+          const absl::StatusOr<RoutedReply<pb::TokenLeaseReply>>& result) {
+        if (result.ok()) {
+          const pb::TokenLeaseReply& reply = result->reply;
+          if (reply.has_rows())
+            table_.get_store().merge_rows(reply.rows().rows());
+          extend_lease(request_time + reply.duration());
         }
-        if (!reply.ok() || !is_valid()) ++failure_count_;
-        done(reply.status());
+        if (!result.ok() || !is_valid()) ++failure_count_;
+        done(result.status());
       });
 }
 
-void TokenLease::renew_lease(const StatusCallback& done) {
+void TokenLease::copy_from_voters(const StatusCallback& done) {
   // publish_rows does not know a node before it is a member.
   const bool is_member = std::cmp_less(
       twin_.get_node_index(), twin_.get_configuration().members_size());
@@ -138,8 +167,8 @@ void TokenLease::renew_periodically() {
   };
   // A revocation that is in progress may not have reached the parent. It may
   // not know this node, or have the confirmation of a disk that is lost.
-  if (expiry_time_ == kMinTime) return await_new_copy(schedule_renewal);
-  request_lease(/*needs_new_copy=*/false, schedule_renewal);
+  if (expiry_time_ == kMinTime) return renew_lease(schedule_renewal);
+  borrow_lease(schedule_renewal);
 }
 
 void TokenLease::publish_rows(const pb::TableRows& rows, Duration max_wait,

@@ -3,6 +3,7 @@
 #include <memory>
 #include <vector>
 
+#include "rpc/call_batcher.h"
 #include "table/voter_table.h"
 
 namespace twinwarp {
@@ -27,6 +28,7 @@ class TokenLease {
   void await_lease(const StatusCallback& done);
 
   // Afterwards this node has every change that had returned before the call.
+  // Concurrent calls, also those of a subtree, share one copy.
   void renew_lease(const StatusCallback& done);
 
   // Writes `rows` to the voters and sends them to all nodes. Succeeds once each
@@ -36,12 +38,14 @@ class TokenLease {
 
  private:
   void renew_periodically();
-  // Asks a parent, or the voters if there is none. See TokenLeaseRequest for
-  // `needs_new_copy`.
-  void request_lease(bool needs_new_copy, const StatusCallback& done);
-  // Has the effect of renew_lease, but concurrent calls share one request.
-  void await_new_copy(const StatusCallback& done);
-  void request_new_copy();
+  // These three get a lease from the voters, from those through the relays, and
+  // from one parent's own.
+  void copy_from_voters(const StatusCallback& done);
+  void request_new_copy(Duration timeout, const StatusCallback& done);
+  void borrow_lease(const StatusCallback& done);
+  // The first reply of `parents` counts.
+  void call_parents(const std::vector<PeerRoute>& parents, bool needs_new_copy,
+                    Duration timeout, const StatusCallback& done);
   void extend_lease(Time expiry_time);
 
   TwinService& twin_;
@@ -50,9 +54,8 @@ class TokenLease {
   // Monotonic time, which includes suspensions.
   Time expiry_time_ = kMinTime;
   std::vector<std::shared_ptr<StatusCallback>> waiters_;
-  // Those that wait for the next request_new_copy.
-  std::vector<StatusCallback> copy_waiters_;
-  bool is_copy_requested_ = false;
+  // Calls request_new_copy.
+  CallBatcher<pb::Empty, pb::Empty> new_copies_;
   // Selects the parent.
   std::size_t failure_count_ = 0;
 };

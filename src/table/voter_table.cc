@@ -4,10 +4,12 @@
 #include <memory>
 #include <utility>
 
+#include "placement/placement.h"
+#include "placement/tree.h"
+#include "rpc/hedged_call.h"
 #include "rpc/retry.h"
 #include "storage/file_bytes.h"
 #include "table/table_keys.h"
-#include "twin/voter_quorum.h"
 
 namespace twinwarp {
 namespace {
@@ -25,10 +27,43 @@ std::uint64_t compute_window_digest(const pb::TableWindow& window) {
   return digest;
 }
 
+bool merge_write(const pb::TableRows& rows, pb::TableRows& batch) {
+  if (batch.rows_size() + rows.rows_size() > kMaxTableWindowRowCount)
+    return false;
+  batch.MergeFrom(rows);
+  return true;
+}
+
+StatusCallback convert_to_status_callback(Callback<pb::Empty> done) {
+  return [done = std::move(done)](const absl::Status& status) {
+    status.ok() ? done(pb::Empty()) : done(status);
+  };
+}
+
+bool is_same_read(const pb::TableRead& read, const pb::TableRead& other) {
+  return read.SerializeAsString() == other.SerializeAsString();
+}
+
 }  // namespace
 
 VoterTable::VoterTable(TwinService& twin, const Clock& clock, TableStore& store)
-    : twin_(twin), store_(store), tasks_(clock) {
+    : twin_(twin),
+      store_(store),
+      tasks_(clock),
+      writes_(twin, tasks_, merge_write),
+      reads_(twin, tasks_, is_same_read),
+      forwarded_writes_(tasks_, {.send_batch = std::bind_front(
+                                     &VoterTable::send_forwarded_rows, this),
+                                 .merge_request = merge_write,
+                                 .create_timeout_error = [] {
+                                   return absl::UnavailableError(
+                                       "earlier writes have not ended in time");
+                                 }}) {
+  twin.get_messenger().register_service<pb::ForwardedTableRows, pb::Empty>(
+      [this](Peer, pb::ForwardedTableRows& request, Callback<pb::Empty> reply) {
+        forwarded_writes_.submit_request(request.rows(), request.timeout(),
+                                         std::move(reply));
+      });
   twin.get_messenger().register_service<pb::TableRows, pb::Empty>(
       [this](Peer peer, pb::TableRows& rows, const Callback<pb::Empty>& reply) {
         // Until a peer of this release has answered, the previous release may
@@ -64,40 +99,80 @@ Lane VoterTable::get_request_lane() const {
              : Lane::kLive;
 }
 
-void VoterTable::write_rows(const pb::TableRows& rows, Duration timeout,
-                            const StatusCallback& done) {
+std::vector<PeerRoute> VoterTable::list_relays() const {
+  const pb::Configuration& configuration = twin_.get_configuration();
+  const NodeIndex self = twin_.get_node_index();
+  if (VoterSet(twin_.get_genesis()).contains_node(self) ||
+      !is_participant(configuration, self)) {
+    return {};
+  }
+  const auto parents = find_tree_position(configuration, self).parents;
+  if (parents.front() == configuration.coordinator()) return {};
+  return {parents.begin(), parents.end()};
+}
+
+void VoterTable::retry_write(
+    Duration timeout,
+    const std::function<void(Duration, Callback<pb::Empty>)>& attempt,
+    const StatusCallback& done) {
   run_with_retries<pb::Empty>(
       tasks_,
       RetrySchedule(kTableRetryPolicy, tasks_.get_running_time() + timeout),
-      [this, rows](Duration remaining_time, int,
-                   const Callback<pb::Empty>& finish) {
-        call_voters<pb::Empty>(twin_, get_request_lane(), rows,
-                               std::min(remaining_time, kTableCallTimeout),
-                               QuorumRule::kMajority,
-                               [finish](const absl::Status& status) {
-                                 if (!status.ok()) return finish(status);
-                                 finish(pb::Empty());
-                               });
+      [attempt](Duration remaining_time, int, Callback<pb::Empty> finish) {
+        attempt(std::min(remaining_time, kTableCallTimeout), std::move(finish));
       },
       [done](const absl::StatusOr<pb::Empty>& result) {
         done(result.status());
       });
 }
 
+void VoterTable::write_rows(const pb::TableRows& rows, Duration timeout,
+                            const StatusCallback& done) {
+  retry_write(
+      timeout,
+      [this, rows](Duration call_timeout, Callback<pb::Empty> finish) {
+        writes_.call_voters(get_request_lane(), rows, call_timeout,
+                            QuorumRule::kMajority,
+                            convert_to_status_callback(std::move(finish)));
+      },
+      done);
+}
+
+void VoterTable::forward_rows(const pb::TableRows& rows, Duration timeout,
+                              const StatusCallback& done) {
+  retry_write(
+      timeout,
+      [this, rows](Duration call_timeout, Callback<pb::Empty> finish) {
+        forwarded_writes_.submit_request(rows, call_timeout, std::move(finish));
+      },
+      done);
+}
+
+void VoterTable::send_forwarded_rows(const pb::TableRows& rows,
+                                     Duration timeout,
+                                     const Callback<pb::Empty>& done) {
+  const std::vector<PeerRoute> relays = list_relays();
+  if (relays.empty())
+    return write_rows(rows, timeout, convert_to_status_callback(done));
+  pb::ForwardedTableRows request;
+  *request.mutable_rows() = rows;
+  request.set_timeout(timeout);
+  send_hedged_call<pb::Empty>(
+      twin_.get_messenger(), relays, request, timeout,
+      [done](const absl::StatusOr<RoutedReply<pb::Empty>>& reply) {
+        convert_to_status_callback(done)(reply.status());
+      });
+}
+
 void VoterTable::send_rows(NodeIndex node, const pb::TableRows& rows,
                            Duration timeout, const StatusCallback& done) {
-  run_with_retries<pb::Empty>(
-      tasks_,
-      RetrySchedule(kTableRetryPolicy, tasks_.get_running_time() + timeout),
-      [this, node, rows](Duration remaining_time, int,
-                         Callback<pb::Empty> finish) {
+  retry_write(
+      timeout,
+      [this, node, rows](Duration call_timeout, Callback<pb::Empty> finish) {
         twin_.get_messenger().call_peer<pb::Empty>(
-            node, Lane::kBulk, rows,
-            std::min(remaining_time, kTableCallTimeout), std::move(finish));
+            node, Lane::kBulk, rows, call_timeout, std::move(finish));
       },
-      [done](const absl::StatusOr<pb::Empty>& result) {
-        done(result.status());
-      });
+      done);
 }
 
 void VoterTable::read_window(const std::string& begin, const std::string& end,
@@ -157,9 +232,8 @@ void VoterTable::read_from_voters(
       [this, lane, read, merge](Duration timeout, int,
                                 const Callback<std::string>& finish) {
         const auto end = std::make_shared<std::string>(read.end());
-        call_voters<pb::TableWindow>(
-            twin_, lane, read, timeout,
-            QuorumRule::kRepairedMajorityOrParticipants,
+        reads_.call_voters(
+            lane, read, timeout, QuorumRule::kRepairedMajorityOrParticipants,
             [end, finish](const absl::Status& status) {
               if (!status.ok()) return finish(status);
               finish(*end);

@@ -1,10 +1,12 @@
 #pragma once
 
 #include <string>
+#include <vector>
 
 #include "base/clock.h"
 #include "base/task_queue.h"
 #include "table/table_store.h"
+#include "table/voter_call_batcher.h"
 #include "twin/twin_service.h"
 
 namespace twinwarp {
@@ -26,6 +28,14 @@ class VoterTable {
   void write_rows(const pb::TableRows& rows, Duration timeout,
                   const StatusCallback& done);
 
+  // The same through list_relays, which merge the rows of their subtrees. It
+  // does not confirm this node's epoch.
+  void forward_rows(const pb::TableRows& rows, Duration timeout,
+                    const StatusCallback& done);
+  // Returns this node's parents in the commit trees, or none if it is a voter
+  // or a child of the root. At most 15 nodes then call the voters for clients.
+  std::vector<PeerRoute> list_relays() const;
+
   // Succeeds once `rows` are durable on `node`, which need not be a voter.
   void send_rows(NodeIndex node, const pb::TableRows& rows, Duration timeout,
                  const StatusCallback& done);
@@ -41,6 +51,13 @@ class VoterTable {
  private:
   // For write_rows and copy_rows, which usually transfer a few rows.
   Lane get_request_lane() const;
+  void send_forwarded_rows(const pb::TableRows& rows, Duration timeout,
+                           const Callback<pb::Empty>& done);
+  // Retries `attempt` for `timeout`.
+  void retry_write(
+      Duration timeout,
+      const std::function<void(Duration, Callback<pb::Empty>)>& attempt,
+      const StatusCallback& done);
   // Like copy_rows for the first window. Returns its end.
   void copy_window(Lane lane, const std::string& begin, const std::string& end,
                    const Callback<std::string>& done);
@@ -55,6 +72,9 @@ class VoterTable {
   TwinService& twin_;
   TableStore& store_;
   TaskQueue tasks_;
+  VoterCallBatcher<pb::TableRows, pb::Empty> writes_;
+  VoterCallBatcher<pb::TableRead, pb::TableWindow> reads_;
+  CallBatcher<pb::TableRows, pb::Empty> forwarded_writes_;
   // The keys before it are repaired; see TableWindow.
   std::string repaired_end_;
 };

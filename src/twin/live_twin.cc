@@ -19,6 +19,16 @@ LiveTwin::LiveTwin(const NodeContext& context)
       state_(context),
       coordinator_(context),
       operator_client_(context),
+      status_calls_(
+          context.tasks,
+          {.send_batch =
+               [this](const auto& request, Duration timeout, auto done) {
+                 operator_client_.call_coordinator(request, timeout,
+                                                   std::move(done));
+               },
+           .merge_request = [](const auto&, auto&) { return true; },
+           .create_timeout_error =
+               [this] { return operator_client_.create_timeout_error(); }}),
       registrar_(context, state_.view, state_.clock),
       source_reports_(context, state_.clock),
       router_(context, state_.view, registrar_, source_reports_, state_.tree),
@@ -162,7 +172,7 @@ void LiveTwin::issue_input_time(Callback<Time> done) {
 }
 
 void LiveTwin::get_status(Callback<pb::ClusterStatus> done) {
-  operator_client_.call_coordinator<pb::ClusterStatus>(
+  status_calls_.submit_request(
       pb::StatusRequest(), kStatusTimeout,
       [this, done = std::move(done)](absl::StatusOr<pb::ClusterStatus> status) {
         if (!status.ok()) return send_own_status(status.status(), done);

@@ -10,6 +10,7 @@
 #include "control/control_node.h"
 #include "ingest/reading_router.h"
 #include "ingest/series_registry.h"
+#include "rpc/call_batcher.h"
 #include "twin/participant.h"
 #include "twin/twin_service.h"
 
@@ -134,6 +135,7 @@ class LiveTwin : public TwinService {
   // For the calls that the coordinator of a stopped cluster still serves. In
   // coordinator_'s queue they would time out behind the calls that it refuses.
   CoordinatorClient operator_client_;
+  CallBatcher<pb::StatusRequest, pb::ClusterStatus> status_calls_;
   std::map<ReplicatedTable, std::uint64_t> missing_record_counts_;
   std::set<NodeIndex> pending_drain_nodes_;
   CommitReader commit_reader_{context_, state_.view, coordinator_};

@@ -159,7 +159,7 @@ void AccessService::write_entry(const PendingEntry& pending, Duration timeout,
                                 const StatusCallback& done) {
   pb::TableRows rows;
   *rows.add_rows() = pending.create_row();
-  table_.write_rows(rows, timeout, done);
+  table_.forward_rows(rows, timeout, done);
 }
 
 void AccessService::record_status(PendingEntry pending, int status) {

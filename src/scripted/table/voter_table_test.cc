@@ -49,6 +49,50 @@ TEST_F(VoterTableTest, WriteNeedsThreeVoters) {
   EXPECT_TRUE(absl::IsUnavailable(write_rows()));
 }
 
+TEST_F(VoterTableTest, SlowVoterGetsOneCallForAllWritesDuringItsLast) {
+  ScriptedCluster& cluster = get_cluster();
+  constexpr NodeIndex kSlowVoter = 4;
+  constexpr int kWriteCount = 20;
+  cluster.get_network().cut_lane(5, kSlowVoter, Lane::kLive);
+  std::vector<int> call_sizes;
+  cluster.get_network().observe_messages<pb::TableRows>(
+      [&](const pb::TableRows& rows) {
+        call_sizes.push_back(rows.rows_size());
+      });
+
+  for (int index = 0; index < kWriteCount; ++index) {
+    pb::TableRows rows;
+    rows.add_rows()->set_key(fmt::format("{:03}", index));
+    ASSERT_TRUE(wait_for_status([&](const StatusCallback& done) {
+                  cluster.get_machine(5).table->write_rows(rows, kMinute, done);
+                }).ok());
+  }
+  cluster.get_network().heal_links();
+
+  ASSERT_TRUE(cluster.run_until(
+      kSecond, [&] { return count_rows(kSlowVoter) == kWriteCount; }));
+  EXPECT_EQ(call_sizes.size(), 4 * kWriteCount + 2);
+}
+
+TEST_F(VoterTableTest, ConcurrentCopiesShareTwoCallsToEachVoter) {
+  ScriptedCluster& cluster = get_cluster();
+  constexpr int kCopyCount = 50;
+  int call_count = 0;
+  cluster.get_network().observe_messages<pb::TableRead>(
+      [&](const pb::TableRead& read) { call_count += read.end() == "b"; });
+  int success_count = 0;
+
+  for (int index = 0; index < kCopyCount; ++index) {
+    cluster.get_machine(5).table->copy_rows(
+        "a", "b",
+        [&](const absl::Status& status) { success_count += status.ok(); });
+  }
+
+  ASSERT_TRUE(
+      cluster.run_until(kSecond, [&] { return success_count == kCopyCount; }));
+  EXPECT_EQ(call_count, 2 * 5);
+}
+
 TEST_F(VoterTableTest, RowsOfThreeVotersSurviveTheLossOfTwoOfThem) {
   ScriptedCluster& cluster = get_cluster();
   cluster.stop_nodes({3, 4});
