@@ -30,9 +30,8 @@ MUTATIONS = [
     Mutation(
         "queue_status_behind_refused_calls",
         "twin/live_twin.cc",
-        "operator_client_.call_coordinator<pb::ClusterStatus>",
-        "(MUTANT ? coordinator_ : operator_client_)"
-        ".call_coordinator<pb::ClusterStatus>",
+        "operator_client_.call_coordinator(request, timeout,",
+        "(MUTANT ? coordinator_ : operator_client_).call_coordinator(request, timeout,",
     ),
     Mutation(
         "ignore_announced_commit_point",
