@@ -163,6 +163,7 @@ void end_estimation(Step& step, bool uses_estimates) {
   step.erase_all_records<PeakContentRecord>();
   step.erase_all_records<SectionQueueRecord>();
   step.erase_all_records<LineRecord>();
+  step.erase_all_records<LineDigestRecord>();
   step.erase_all_records<LineMemberRecord>();
   step.erase_all_records<SightingPaceRecord>();
   step.erase_all_records<GapLeaderRecord>();

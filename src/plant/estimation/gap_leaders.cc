@@ -176,12 +176,22 @@ void answer_transit_survey(Step& step, ObjectIndex reader,
       limit = std::min(
           limit, (modeled + static_cast<double>(object.max_dwell_time)) / 2);
     }
+    // The factor is for the times that the previous survey has collected. One
+    // of another lane stands for this one's time in the plant file.
+    const Duration surveyed_time =
+        step.get_view().copy_record<TravelTimeRecord>().modeled_time;
+    const bool has_factor =
+        surveyed_time == reply.travel_time &&
+        (survey.needs_reply != 0 ||
+         reply.travel_time == step.get_plant()
+                                  .objects[step.get_index()]
+                                  .parameters.process_time.mean);
     // For create_fork_readings.
     step.set_tracking_flag(kIsTracked, true);
     step.upsert_record<TravelTimeRecord>() = {
         reply.travel_time,
         std::min(survey.factor * modeled, std::max(limit, modeled)),
-        survey.sample_count};
+        has_factor ? survey.sample_count : 0};
   } else if (object.type == ObjectType::kTransfer) {
     reply.work_time = step.get_input_links()[0].delay;
   } else if (object.type != ObjectType::kSource) {

@@ -56,21 +56,6 @@ double compute_longest_job_time(const ObjectDefinition& object,
          static_cast<double>(setup_time);
 }
 
-std::vector<LineModel::Member> list_line_members(const Step& step) {
-  const ObjectDefinitions& objects = step.get_plant().objects;
-  ObjectIndex first_station = step.get_index();
-  for (const GateDependent& dependent : step.get_object().gate_dependents) {
-    const ObjectDefinition& object = objects[dependent.object];
-    if (dependent.output == kNoIndex && !dependent.is_reader &&
-        is_station(object.type) && !object.is_device())
-      first_station = dependent.object;
-  }
-  std::vector<LineModel::Member> members = {{step.get_index()}};
-  while (members.back().object != first_station)
-    members.push_back({find_only_input(objects[members.back().object])->peer});
-  return members;
-}
-
 double draw_stage_time(const LineStage& stage, const LineRecord& line,
                        std::size_t job, std::uint64_t random_bits) {
   const ObjectDefinition& object = *stage.object;
@@ -238,6 +223,21 @@ double compute_neighbor_interval(const Step& step, const LineNeighbor& entry,
 }
 
 }  // namespace
+
+std::vector<LineModel::Member> list_line_members(const Step& step) {
+  const ObjectDefinitions& objects = step.get_plant().objects;
+  ObjectIndex first_station = step.get_index();
+  for (const GateDependent& dependent : step.get_object().gate_dependents) {
+    const ObjectDefinition& object = objects[dependent.object];
+    if (dependent.output == kNoIndex && !dependent.is_reader &&
+        is_station(object.type) && !object.is_device())
+      first_station = dependent.object;
+  }
+  std::vector<LineModel::Member> members = {{step.get_index()}};
+  while (members.back().object != first_station)
+    members.push_back({find_only_input(objects[members.back().object])->peer});
+  return members;
+}
 
 LineModel simulate_line(const Step& step, const LineRecord& line) {
   return simulate_line_members(step, line, list_line_members(step));

@@ -28,6 +28,8 @@ struct LineModel {
   LinePace pace;
 };
 
+// Returns LineModel::members for the line of this counter.
+std::vector<LineModel::Member> list_line_members(const Step& step);
 // Simulates the line of this counter for the parts in `line`.
 LineModel simulate_line(const Step& step, const LineRecord& line);
 // Likewise for any `members` in series, of which the first has a slot.

@@ -9,6 +9,7 @@
 #include "absl/container/flat_hash_set.h"
 #include "plant/estimation/common_factors.h"
 #include "plant/estimation/gap_leaders.h"
+#include "plant/estimation/line_digest.h"
 #include "plant/estimation/line_model.h"
 #include "plant/estimation/neighbor_queries.h"
 #include "plant/estimation/observations.h"
@@ -426,6 +427,7 @@ double compute_stop_threshold(const LineRecord& line) {
 
 void start_survey(Step& step, const LineModel& model) {
   step.erase_all_records<LineMemberRecord>();
+  record_line_digest(step);
   // A new record would invalidate `line`.
   step.upsert_record<CommonFactorsRecord>();
   auto& line = step.upsert_record<LineRecord>();

@@ -220,6 +220,14 @@ struct LineRecord {
   std::uint8_t regular_count = 0;
 };
 
+// Beside a LineRecord; see plant/estimation/line_digest.h.
+struct LineDigestRecord {
+  static constexpr RecordKind kKind = RecordKind::kLineDigest;
+
+  // Of the objects of the line or section, and their devices.
+  std::uint64_t digest = 0;
+};
+
 // Beside a LineRecord, for an object of the line that differs from the plant
 // file or has been disturbed since the last survey. The key is that object.
 struct LineMemberRecord {

@@ -39,6 +39,22 @@ void resume_repair(Step& step) {
   step.upsert_record<StoppageRecord>().repair_time = end_time;
 }
 
+// Returns for how long a member has worked on the request. Without a record, as
+// in a state of model version 5, a member has worked since `start_time`.
+Duration get_repair_work_time(const Step& step, Time start_time) {
+  const auto* const record = step.get_view().find_record<RepairWorkRecord>();
+  const RepairWorkRecord work =
+      record != nullptr ? *record : RepairWorkRecord{.time = start_time};
+  const bool has_member =
+      step.get_view().copy_record<RepairRequestRecord>().has_member;
+  return work.work_time + (has_member ? step.get_time() - work.time : 0);
+}
+
+void erase_repair_request(Step& step) {
+  step.erase_all_records<RepairRequestRecord>();
+  step.erase_all_records<RepairWorkRecord>();
+}
+
 }  // namespace
 
 void update_repair(Step& step) {
@@ -47,7 +63,7 @@ void update_repair(Step& step) {
       step.get_view().find_record<RepairRequestRecord>();
   if (end_time <= step.get_time() && !find_reported_failure(step)) {
     if (request == nullptr) return;
-    step.erase_record(request);
+    erase_repair_request(step);
     return send_to_crew(step, kRepairEnded);
   }
   if (request == nullptr) {
@@ -75,12 +91,9 @@ void set_remaining_repair_time(Step& step, Duration duration) {
 
 void sample_reported_repair(Step& step, Time start_time) {
   if (get_repair_end_time(step) <= step.get_time()) {
-    // A repair that waits has made no progress.
-    const bool has_member =
-        step.get_view().copy_record<RepairRequestRecord>().has_member;
-    set_remaining_repair_time(
-        step,
-        draw_repair_time(step, has_member ? start_time : step.get_time()));
+    const Time work_start_time = std::max(
+        start_time, step.get_time() - get_repair_work_time(step, start_time));
+    set_remaining_repair_time(step, draw_repair_time(step, work_start_time));
   }
   clear_sensors(step);
 }
@@ -94,9 +107,15 @@ void handle_repair_message(Step& step, ObjectIndex sender,
   } else if (message.link == kRepairEnded) {
     step.erase_records<RepairJobRecord>(
         [&](ObjectIndex object, const auto&) { return object == sender; });
-  } else if (const auto* const request =
-                 step.get_view().find_record<RepairRequestRecord>()) {
-    step.modify_record(request).has_member = message.flag;
+  } else if (step.get_view().find_record<RepairRequestRecord>() != nullptr) {
+    if (step.is_live()) {
+      const RepairWorkRecord work = {
+          get_repair_work_time(
+              step, find_reported_failure(step).value_or(step.get_time())),
+          step.get_time()};
+      step.upsert_record<RepairWorkRecord>() = work;
+    }
+    step.upsert_record<RepairRequestRecord>().has_member = message.flag;
     update_conditions(step);
   }
 }
@@ -132,7 +151,7 @@ void revise_repairs(Step& step, ObjectIndex former_crew) {
   });
   if (objects[step.get_index()].repair_crew == former_crew) return;
   resume_repair(step);
-  step.erase_all_records<RepairRequestRecord>();
+  erase_repair_request(step);
   if (has_repair_crew(step)) update_repair(step);
 }
 

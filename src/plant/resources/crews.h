@@ -16,6 +16,16 @@ struct RepairRequestRecord {
   std::uint64_t has_member = 0;
 };
 
+// In the live twin, beside a RepairRequestRecord that the crew has answered.
+struct RepairWorkRecord {
+  static constexpr RecordKind kKind = RecordKind::kRepairWork;
+
+  // With a member, until `time`.
+  Duration work_time = 0;
+  // Of the crew's last answer.
+  Time time = 0;
+};
+
 struct RepairPriorityRecord {
   static constexpr RecordKind kKind = RecordKind::kRepairPriority;
 

@@ -104,6 +104,22 @@ TEST(CrewsTest, ReportedFaultOccupiesAMemberUntilItsSensorClears) {
   EXPECT_EQ(list_down_stations(live, {39, 40, 49, 50}), "ac;a;a;;");
 }
 
+TEST(CrewsTest, ForecastContinuesOnlyTheWorkOnAReportedFault) {
+  TestPlant live(format_crew_plant(1,
+                                   R"("mtbf":"9999h","mttr":"constant 20m",)",
+                                   R"({"name":"fa","object":"a","kind":"fault"},
+                           {"name":"fb","object":"b","kind":"fault"})"));
+  live.add_reading(1, "fa", 1);
+  live.add_reading(kSecond, "fb", 1);
+  live.add_reading(15 * kMinute, "fa", 0);
+  live.run_until(10 * kMinute)
+      .add_changes(R"({"object":"team","stop_for":"2m"})");
+  TestPlant paused(live.run_until(11 * kMinute), 1);
+  EXPECT_EQ(list_down_stations(paused, {21, 22, 41, 42}), "ab;b;b;;");
+  TestPlant delayed(live.run_until(16 * kMinute), 1);
+  EXPECT_EQ(list_down_stations(delayed, {34, 35}), "b;;");
+}
+
 // The crew's jobs are exactly the requests, and as many as possible are served.
 void check_repairs(const Snapshot& snapshot) {
   const StateView crew(snapshot.objects.back().bytes);

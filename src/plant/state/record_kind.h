@@ -143,6 +143,8 @@ enum class RecordKind : std::uint16_t {
   kRepairRequest = 232,
   kRepairPriority = 233,
   kRepairJob = 234,
+  kRepairWork = 235,
+  kLineDigest = 236,
 };
 
 }  // namespace twinwarp::plant

@@ -1,6 +1,7 @@
 #include "plant/tracking/resumption.h"
 
 #include "plant/changes/removal.h"
+#include "plant/estimation/line_digest.h"
 #include "plant/flow/credit_mode.h"
 #include "plant/flow/exit_reservation.h"
 #include "plant/flow/ideal_time.h"
@@ -90,6 +91,7 @@ void revise_tracking(Step& step, const ObjectDefinition& former) {
   if (step.is_live()) schedule_gate_timeouts(step);
   erase_split_records(step);
   erase_outdated_neighbors(step);
+  erase_former_lines(step);
   // An added counter has yet to learn of the changes.
   if (step.has_condition(kHasOverrides | kIsRemoved))
     notify_neighbor_counters(step);
