@@ -22,9 +22,10 @@ bool is_unusable(const Wait& wait) {
 
 void add_slot_waits(ObjectIndex index, const ObjectDefinition& object,
                     const Slot& slot, std::vector<Wait>& waits) {
-  const std::size_t last = object.outputs.size() - 1;
-  for (std::size_t output = 0; output <= last; ++output) {
-    const bool is_rework = object.has_rework_output && output == last;
+  // A sink has no output. Its finished part awaits only an ID.
+  for (std::size_t output = 0; output < object.outputs.size(); ++output) {
+    const bool is_rework =
+        object.has_rework_output && output + 1 == object.outputs.size();
     if (is_rework != (slot.verdict == Verdict::kRework)) continue;
     waits.push_back({index, object.outputs[output].peer, Reason::kSlot});
   }
