@@ -9,13 +9,16 @@ namespace {
 // One write to the register reserves the times of this interval. The next epoch
 // skips the rest of it.
 constexpr Duration kReservedInputInterval = 200 * kMillisecond;
+// A correction of the plant takes effect in the microsecond before its time,
+// which must follow all effects of the previous request.
+constexpr Duration kMinInputInterval = 2 * kMicrosecond;
 
 }  // namespace
 
 void InputSequencer::issue_time(Callback<pb::InputTimeReply> reply) {
   const Time now = clock_.get_bounded_time();
   const Time limit = proposer_.get_state().input_time_limit();
-  Time time = std::max(now, last_time_.value_or(limit) + 1);
+  Time time = std::max(now, last_time_.value_or(limit) + kMinInputInterval);
   // Only a wrong clock issues such a time, and the primaries would refuse it.
   const bool is_too_far_ahead =
       time > now + context_.get_settings().max_ahead();

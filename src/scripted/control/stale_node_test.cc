@@ -170,6 +170,16 @@ TEST_F(StaleNodeTest, ConcurrentCommandsForOneSubjectBothSucceed) {
   EXPECT_TRUE(cluster.run_until(kSecond, [&] { return success_count == 2; }));
 }
 
+TEST_F(StaleNodeTest, InputTimesOfANewEpochLeaveRoomForACorrection) {
+  start_cluster();
+  Time time = issue_input_time(1);
+  set_lateness(kSecond / 2);
+  for (int count = 0; count < 10; ++count) {
+    const Time previous_time = std::exchange(time, issue_input_time(1));
+    EXPECT_GE(time, previous_time + 2 * kMicrosecond);
+  }
+}
+
 TEST_F(StaleNodeTest, InputTimesIncreaseAcrossAClockStepAndAFailover) {
   ScriptedCluster& cluster = start_cluster();
   const Time first_time = issue_input_time(1);
