@@ -1,6 +1,7 @@
 """Inventories and manual corrections in the dashboard."""
 
 from end_to_end.plant.test_inventory import PLANT
+from local_cluster import wait_until
 from support.dashboard_support import SEARCH_FIELD
 
 SELECT_FILE_SCRIPT = """
@@ -32,4 +33,32 @@ def test_forms_load_and_correct_bodies(start_cluster, browser):
     browser.wait_for_text(".position", "At store")
     browser.find_element(".correction summary").click()
     browser.click_control("Remove body from the plant")
+    browser.click_control("Confirm")
     browser.wait_for_text(".position", "withdrawn")
+
+
+def test_correction_names_the_body_that_the_search_found(start_cluster, browser):
+    cluster = start_cluster(plant=PLANT, node_count=1)
+    browser.open_page(cluster.url)
+    browser.enter_text(SEARCH_FIELD, "p2-0\n")
+    browser.wait_for_text(".position", "At weld")
+    browser.find_element(".correction summary").click()
+    browser.click_control("Remove body from the plant")
+    browser.wait_for_text(".correction", "Withdraw P2-0 from the live twin?")
+    browser.click_control("Confirm")
+    browser.wait_for_text(".position", "withdrawn")
+
+
+def test_emptying_an_object_needs_a_confirmation(start_cluster, browser):
+    cluster = start_cluster(plant=PLANT, node_count=1)
+    browser.open_page(cluster.url)
+    browser.enter_text(SEARCH_FIELD, "weld\n")
+    browser.wait_for_text("aside", "P2-0")
+    browser.find_element(".correction summary").click()
+    browser.click_control("Set as empty")
+    browser.click_control("Cancel")
+    assert browser.count_elements(".correction [role=status]") == 0
+    browser.click_control("Set as empty")
+    assert cluster.get_json("/v1/summary")["parts"]["withdrawn"] == 0
+    browser.click_control("Confirm")
+    wait_until(lambda: cluster.get_json("/v1/summary")["parts"]["withdrawn"] == 1)

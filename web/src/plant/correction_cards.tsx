@@ -72,6 +72,31 @@ function TextForm(props: {
   );
 }
 
+/** A button that calls `onConfirm` only once `question` is confirmed. */
+function ConfirmedButton(props: {
+  label: string;
+  question: string;
+  onConfirm: () => void;
+}): VNode {
+  const [isAsking, setIsAsking] = useState(false);
+  if (!isAsking)
+    return <Button onClick={() => setIsAsking(true)}>{props.label}</Button>;
+  return (
+    <p class="row" role="alert">
+      {props.question}
+      <Button
+        onClick={() => {
+          setIsAsking(false);
+          props.onConfirm();
+        }}
+      >
+        Confirm
+      </Button>
+      <Button onClick={() => setIsAsking(false)}>Cancel</Button>
+    </p>
+  );
+}
+
 export function BodyCorrectionCard({ id }: { id: string }): VNode {
   const formatChange = (fields: object) =>
     JSON.stringify({ changes: [{ part: id, ...fields }] });
@@ -84,9 +109,11 @@ export function BodyCorrectionCard({ id }: { id: string }): VNode {
             buttonText="Move body"
             onSubmit={(name) => postBody(formatChange({ move_to: name }))}
           />
-          <Button onClick={() => postBody(formatChange({ remove: true }))}>
-            Remove body from the plant
-          </Button>
+          <ConfirmedButton
+            label="Remove body from the plant"
+            question={`Withdraw ${id} from the live twin?`}
+            onConfirm={() => postBody(formatChange({ remove: true }))}
+          />
         </>
       )}
     </CorrectionCard>
@@ -107,9 +134,11 @@ export function ContentsCard({ object }: { object: string }): VNode {
               postBody(formatInventory(text.split(/[\s,;]+/).filter(Boolean)))
             }
           />
-          <Button onClick={() => postBody(formatInventory([]))}>
-            Set as empty
-          </Button>
+          <ConfirmedButton
+            label="Set as empty"
+            question={`Withdraw all bodies of ${object} from the live twin?`}
+            onConfirm={() => postBody(formatInventory([]))}
+          />
         </>
       )}
     </CorrectionCard>

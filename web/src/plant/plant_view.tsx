@@ -214,7 +214,7 @@ export function PlantView(props: {
           <>
             <BodyPanel id={name} body={body} />
             {!selection.time && body.data?.present && (
-              <BodyCorrectionCard key={name} id={name} />
+              <BodyCorrectionCard key={name} id={body.data.id} />
             )}
           </>
         ) : areaName && !area ? (
