@@ -39,6 +39,27 @@ TEST(OutdatedValuesTest, FileThatStartedTheClusterRestoresNoOffsets) {
   EXPECT_EQ(line.plant->calendars[0].utc_offsets.back().offset, 9 * kHour);
 }
 
+TEST(OutdatedValuesTest, OwnFileKeepsTheBreaksOfAnEarlierRelease) {
+  const std::string stored = format_plant_file(
+      R"({"name":"in","type":"source","interval":"1m","next":"out"},
+         {"name":"out","type":"sink"})",
+      "", R"("calendars":[{"name":"nights","time_zone":"UTC",
+              "utc_offsets":[[0,0]],
+              "shifts":[{"days":["mon"],"start":"22:00","end":"06:00"}],
+              "breaks":[{"days":["mon"],"start":"02:00","end":"03:00"}]}],)");
+  EditedPlant line(stored);
+  line.source.definition = compress_bytes(stored);
+  line.plant = unwrap_result(load_definition(line.source));
+  const Time expected = line.plant->calendars[0].breaks.at(0).begin;
+  line.file["calendars"][0].erase("utc_offsets");
+  line.get_entry("in")["interval"] = "2m";
+  line.apply_file();
+  EXPECT_EQ(line.plant->calendars[0].breaks.at(0).begin, expected);
+  line.file["calendars"][0]["breaks"][0]["end"] = "03:30";
+  line.apply_file();
+  EXPECT_EQ(line.plant->calendars[0].breaks.at(0).begin, expected + kDay);
+}
+
 TEST(OutdatedValuesTest, RobotThatIsAddedDuringAStopCountsNoRepair) {
   const auto estimate_repair_time = [](bool is_added_during_stop) {
     EditedPlant line(format_plant_file(

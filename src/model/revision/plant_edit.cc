@@ -44,6 +44,14 @@ std::string join_plant_file(const PlantFileParts& parts) {
                       R"(],"sensors":[)", join_entries(parts.sensors), "]}");
 }
 
+// Whether `stored` is `calendar` apart from the offsets, which an operator's
+// own file lacks, and has each break on its listed days; see read_calendar.
+bool has_literal_breaks_of(nlohmann::json calendar, nlohmann::json stored) {
+  calendar.erase("utc_offsets");
+  stored.erase("utc_offsets");
+  return !stored.contains("utc_offsets_zone") && stored == calendar;
+}
+
 // A calendar that equals a stored one stays unchanged, and so keeps the offsets
 // and breaks with which it was stored. `definition` is that of `edited`.
 void pin_edited_calendars(const plant::PlantDefinition& definition,
@@ -54,8 +62,13 @@ void pin_edited_calendars(const plant::PlantDefinition& definition,
   plant::pin_time_zones(definition, edited);
   for (std::size_t index = 0; index < unpinned.size(); ++index) {
     const auto match = std::find(stored.begin(), stored.end(), unpinned[index]);
-    if (match != stored.end())
+    if (match != stored.end()) {
       edited["calendars"][index] = current["calendars"][match - stored.begin()];
+    } else if (std::any_of(stored.begin(), stored.end(),
+                           std::bind_front(has_literal_breaks_of,
+                                           nlohmann::json(unpinned[index])))) {
+      edited["calendars"][index].erase("utc_offsets_zone");
+    }
   }
 }
 
