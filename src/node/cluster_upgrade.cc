@@ -133,14 +133,17 @@ class ClusterUpgrade {
   // Returns kUnavailable until the cluster commits on the new program. A node
   // that misses its request switches when one that has switched connects.
   absl::Status advance_switch() {
+    const Time request_time = SystemClock().get_monotonic_time();
     send_to_all_nodes("POST", kUpgradeRequestTimeout);
     std::vector<NodeIndex> switched_nodes;
-    std::vector<NodeIndex> absent_nodes;
     for (const auto& [node, state] :
          send_to_all_nodes("GET", kUpgradeRequestTimeout)) {
       if (!state.ok()) {
-        absent_nodes.push_back(node);
-      } else if (state->at("has_switched") == true) {
+        absence_times_.try_emplace(node, request_time);
+        continue;
+      }
+      absence_times_.erase(node);
+      if (state->at("has_switched") == true) {
         switched_nodes.push_back(node);
       } else if (state->at("runs_installed_program") != true) {
         return absl::UnavailableError(
@@ -150,29 +153,34 @@ class ClusterUpgrade {
     if (switched_nodes.empty())
       return absl::UnavailableError("no node has started the new program");
     HttpClient client = create_client(switched_nodes[0], timeout_);
-    if (wait_for_commit_advance(client, kSecond).ok()) return absl::OkStatus();
-    TWINWARP_RETURN_IF_ERROR(
-        declare_absent_nodes_lost(client, absent_nodes, switched_nodes.size()));
+    TWINWARP_ASSIGN_OR_RETURN(const json status,
+                              client.request_json("GET", "/v1/status"));
+    if (status.at("awaited_nodes").empty()) {
+      if (status.at("confirmed") == true &&
+          wait_for_commit_advance(client, kSecond).ok())
+        return absl::OkStatus();
+    } else {
+      TWINWARP_RETURN_IF_ERROR(declare_absent_nodes_lost(
+          client, status.at("awaited_nodes"), switched_nodes.size()));
+    }
     return absl::UnavailableError("the commit point does not advance");
   }
 
   // A cold start awaits every disk, because any two may be old. That of a
   // process that has switched is not, so the cluster can do without two others.
+  // It names the awaited nodes one phase at a time, so all that are absent are
+  // declared together.
   absl::Status declare_absent_nodes_lost(
-      HttpClient& client, const std::vector<NodeIndex>& absent_nodes,
+      HttpClient& client, const std::set<NodeIndex>& awaited_nodes,
       std::size_t switched_count) {
-    TWINWARP_ASSIGN_OR_RETURN(const json status,
-                              client.request_json("GET", "/v1/status"));
-    std::vector<NodeIndex> nodes;
-    for (const NodeIndex node : status.at("awaited_nodes")) {
-      if (std::ranges::count(absent_nodes, node) > 0) nodes.push_back(node);
-    }
     const Time now = SystemClock().get_monotonic_time();
-    if (nodes != awaited_nodes_) absence_time_ = now;
-    awaited_nodes_ = nodes;
-    if (lacks_redundancy_ || nodes.empty() ||
-        now < absence_time_ + kAbsenceTimeout ||
-        urls_.size() - switched_count > kMaxFaultCount) {
+    std::vector<NodeIndex> nodes;
+    for (const auto& [node, time] : absence_times_) {
+      if (now - time >= kAbsenceTimeout && !lost_nodes_.contains(node))
+        nodes.push_back(node);
+    }
+    if (lacks_redundancy_ || urls_.size() - switched_count > kMaxFaultCount ||
+        std::ranges::find_first_of(nodes, awaited_nodes) == nodes.end()) {
       return absl::OkStatus();
     }
     spdlog::warn("declaring the absent nodes [{}] lost",
@@ -188,9 +196,8 @@ class ClusterUpgrade {
       fmt::format("/v1/node/upgrade?id={}", generate_random_id());
   std::map<NodeIndex, std::string> urls_;
   bool lacks_redundancy_ = false;
-  // Absent and awaited since the monotonic absence_time_.
-  std::vector<NodeIndex> awaited_nodes_;
-  Time absence_time_ = 0;
+  // By node: the monotonic time since which it has not answered.
+  std::map<NodeIndex, Time> absence_times_;
   std::set<NodeIndex> lost_nodes_;
 };
 

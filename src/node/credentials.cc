@@ -98,14 +98,6 @@ absl::Status create_missing_authority(const fs::path& directory) {
   return write_certified_key(authority, directory / kAuthorityFile);
 }
 
-bool are_node_files_valid(const TlsFiles& files, const CertifiedKey& authority,
-                          const std::string& host) {
-  const std::string certificate = read_file(files.certificate).value_or("");
-  const std::string key = read_file(files.private_key).value_or("");
-  return is_certificate_valid_for(certificate, authority.certificate, host) &&
-         has_matching_key({certificate, key});
-}
-
 absl::Status issue_node_certificates(const ClusterConfig& config,
                                      bool replaces_valid_ones) {
   const fs::path& directory = config.credentials_directory.value();
@@ -116,7 +108,7 @@ absl::Status issue_node_certificates(const ClusterConfig& config,
   for (NodeIndex index = 0; index < config.nodes.size(); ++index) {
     const std::string& host = config.nodes[index].http_address.host;
     const TlsFiles files = get_tls_files(directory, index);
-    if (!replaces_valid_ones && are_node_files_valid(files, authority, host)) {
+    if (!replaces_valid_ones && check_node_files(files, host).ok()) {
       continue;
     }
     TWINWARP_ASSIGN_OR_RETURN(
@@ -143,6 +135,26 @@ absl::StatusOr<Time> check_certificate_expiry(const fs::path& path) {
       "the machine that has ca.key, after renewing ca.pem yourself if you "
       "supplied it",
       path.string(), format_time(*expiry_time)));
+}
+
+absl::Status check_node_files(const TlsFiles& files, const std::string& host) {
+  for (const std::string& path : {files.authority, files.certificate})
+    TWINWARP_RETURN_IF_ERROR(check_certificate_expiry(path).status());
+  TWINWARP_ASSIGN_OR_RETURN(const std::string authority,
+                            read_file(files.authority));
+  CertifiedKey key;
+  TWINWARP_ASSIGN_OR_RETURN(key.certificate, read_file(files.certificate));
+  TWINWARP_ASSIGN_OR_RETURN(key.private_key, read_file(files.private_key));
+  if (!has_matching_key(key)) {
+    return absl::FailedPreconditionError(
+        fmt::format("\"{}\" is not the key of \"{}\"", files.private_key,
+                    files.certificate));
+  }
+  if (is_certificate_valid_for(key.certificate, authority, host))
+    return absl::OkStatus();
+  return absl::FailedPreconditionError(
+      fmt::format("\"{}\" is not a valid certificate of \"{}\" for host=\"{}\"",
+                  files.certificate, files.authority, host));
 }
 
 absl::Status renew_certificates(const ClusterConfig& config) {

@@ -25,6 +25,10 @@ absl::Status renew_certificates(const ClusterConfig& config);
 absl::StatusOr<Time> check_certificate_expiry(
     const std::filesystem::path& path);
 
+// Fails unless the certificate has not expired, is from the authority, is valid
+// for `host` and matches the key.
+absl::Status check_node_files(const TlsFiles& files, const std::string& host);
+
 // Commands read files and write them back, so they must run one at a time.
 absl::StatusOr<FileDescriptor> lock_credentials(
     const std::filesystem::path& directory);

@@ -24,9 +24,9 @@ absl::Status check_program(const ClusterConfig& config, NodeIndex index,
   TWINWARP_RETURN_IF_ERROR(check_node_index(config, index));
   if (const auto& directory = config.credentials_directory) {
     TWINWARP_RETURN_IF_ERROR(read_token_file(*directory).status());
-    const TlsFiles files = get_tls_files(*directory, index);
-    for (const auto& certificate : {files.authority, files.certificate})
-      TWINWARP_RETURN_IF_ERROR(check_certificate_expiry(certificate).status());
+    TWINWARP_RETURN_IF_ERROR(
+        check_node_files(get_tls_files(*directory, index),
+                         config.nodes[index].http_address.host));
   }
   if (!config.tag_map_file.empty())
     TWINWARP_RETURN_IF_ERROR(load_tag_map(config.tag_map_file).status());

@@ -157,6 +157,15 @@ def test_nodes_follow_the_one_that_has_switched(installation):
     installation.verify_history()
 
 
+def test_absent_machines_are_declared_lost_together(start_cluster, tmp_path):
+    """The register awaits the voter, and only the recovery the other machine."""
+    installation = Installation(start_cluster(node_count=6), tmp_path / "twinwarp")
+    installation.install_program(failing_arguments='--node "[35]"')
+    result = installation.run_upgrade()
+    assert "declaring the absent nodes [3, 5] lost" in result.stderr + result.stdout
+    assert result.returncode == 0
+
+
 def test_machine_that_fails_in_the_switch_needs_no_operator(installation):
     installation.install_program(failing_arguments="--node 3")
     result = installation.run_upgrade()
