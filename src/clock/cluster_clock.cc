@@ -213,6 +213,18 @@ std::optional<Time> ClusterClock::get_stepped_time() const {
   return clock_.get_monotonic_time() + *stepped_offset_;
 }
 
+std::optional<NodeIndex> ClusterClock::find_wrong_clock() const {
+  for (const auto& [voter, samples] : samples_) {
+    if (!offset_ || samples.empty()) continue;
+    const OffsetRange range = samples.back().offset;
+    if (std::abs(*offset_ - std::clamp(*offset_, range.lower, range.upper)) >
+        kAgreementTolerance) {
+      return voter;
+    }
+  }
+  return std::nullopt;
+}
+
 void ClusterClock::accept_step() {
   if (stepped_offset_) offset_ = std::exchange(stepped_offset_, std::nullopt);
 }

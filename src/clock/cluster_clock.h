@@ -70,6 +70,9 @@ class ClusterClock {
   std::optional<Time> get_stepped_time() const;
   // Follows the median after independent evidence that the step is real.
   void accept_step();
+  // Returns a control node whose clock would not agree with the cluster's time
+  // in a cold start.
+  std::optional<NodeIndex> find_wrong_clock() const;
 
  private:
   // Bounds a clock minus this node's monotonic clock.

@@ -152,6 +152,8 @@ struct NodeContext {
   TimeoutBackoff& backoff;
   VersionRecorder& versions;
   ModelStore& models;
+  // See TwinNodeOptions.
+  const std::vector<std::string> configured_zones = {};
   const VoterSet voters{genesis};
   mutable std::uint32_t member_count = genesis.node_count();
 };

@@ -51,6 +51,7 @@ void merge_health(pb::Report& merged, const pb::Report& report) {
   if (report.is_disk_nearly_full()) merged.set_is_disk_nearly_full(true);
   if (report.is_free_space_low()) merged.set_is_free_space_low(true);
   if (report.is_revocation_overdue()) merged.set_is_revocation_overdue(true);
+  if (!report.zone_risk().empty()) merged.set_zone_risk(report.zone_risk());
   if (report.has_flow())
     merge_flow_report(report.flow(), *merged.mutable_flow());
   merged.set_failed_object_count(merged.failed_object_count() +

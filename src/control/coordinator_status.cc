@@ -60,8 +60,10 @@ pb::ClusterStatus Coordinator::get_status() const {
     status.add_warnings(*warning);
   }
   add_warnings(status);
-  if (has_zones && !membership_.has_suspects(configuration_))
-    status.set_zone_risk(describe_zone_risk(status));
+  if (has_zones && !membership_.has_suspects(configuration_)) {
+    status.set_zone_risk(describe_zone_risk(status, report.zone_risk(),
+                                            clock_.find_wrong_clock()));
+  }
 
   bool is_healthy = are_sources_current && !driver_->is_stalled() &&
                     !membership_.has_suspects(configuration_) &&

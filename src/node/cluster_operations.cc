@@ -20,6 +20,8 @@ namespace {
 
 using nlohmann::json;
 
+constexpr Duration kPollInterval = 25 * kMillisecond;
+
 absl::Status annotate_node_error(const ClusterConfig& config, NodeIndex node,
                                  const absl::Status& status) {
   return {status.code(),
@@ -48,8 +50,7 @@ absl::Status create_node_down_error(const json& node) {
                   node.at("state").get<std::string>()));
 }
 
-absl::Status check_full_redundancy(HttpClient& client) {
-  TWINWARP_ASSIGN_OR_RETURN(const json status, fetch_confirmed_status(client));
+absl::Status check_full_redundancy(const json& status) {
   TWINWARP_RETURN_IF_ERROR(check_missing_segments(status, 0));
   // The upgrade runs this against release 0.1.0, which lacks the field.
   const json lost_nodes = status.value("lost_nodes", json::array());
@@ -71,8 +72,7 @@ absl::Status check_full_redundancy(HttpClient& client) {
   return absl::OkStatus();
 }
 
-absl::Status check_node_has_no_lp(HttpClient& client, NodeIndex node) {
-  TWINWARP_ASSIGN_OR_RETURN(const json status, fetch_confirmed_status(client));
+absl::Status check_node_has_no_lp(const json& status, NodeIndex node) {
   std::uint64_t lost_count =
       status.value("lost_segment_count", std::uint64_t{0});
   for (const json& member : status.at("nodes")) {
@@ -92,24 +92,28 @@ absl::Status check_node_has_no_lp(HttpClient& client, NodeIndex node) {
   return absl::OkStatus();
 }
 
-// Waits until `check` has held for longer than the coordinator needs to notice
-// a change, because a status may still describe the previous epoch.
-absl::Status wait_until_stable(const std::function<absl::Status()>& check,
-                               Duration timeout) {
-  constexpr Duration kStableDuration = 1250 * kMillisecond;
+// Exceeds the time for which status may describe the previous epoch, or count a
+// silent voter.
+Duration get_stable_duration(const json& status) {
+  constexpr Duration kMinStableDuration = 1250 * kMillisecond;
+  const absl::StatusOr<Duration> failure_timeout =
+      parse_duration(status.at("settings").value("failure_timeout", ""));
+  return std::max(kMinStableDuration, 3 * failure_timeout.value_or(0));
+}
+
+// Succeeds if `check` holds for each status during get_stable_duration.
+absl::Status check_stable_status(
+    HttpClient& client, absl::FunctionRef<absl::Status(const json&)> check) {
   const SystemClock clock;
-  Time last_failure_time = clock.get_monotonic_time();
-  return retry_until_available(
-      [&] {
-        absl::Status status = check();
-        const Time now = clock.get_monotonic_time();
-        if (!status.ok()) last_failure_time = now;
-        if (now - last_failure_time < kStableDuration) {
-          status.Update(absl::UnavailableError("the placement is changing"));
-        }
-        return status;
-      },
-      timeout + kStableDuration);
+  const Time start_time = clock.get_monotonic_time();
+  while (true) {
+    const Duration elapsed = clock.get_monotonic_time() - start_time;
+    TWINWARP_ASSIGN_OR_RETURN(const json status,
+                              fetch_confirmed_status(client));
+    TWINWARP_RETURN_IF_ERROR(check(status));
+    if (elapsed >= get_stable_duration(status)) return absl::OkStatus();
+    std::this_thread::sleep_for(std::chrono::nanoseconds(kPollInterval));
+  }
 }
 
 absl::StatusOr<Duration> fetch_lateness(HttpClient& client) {
@@ -171,7 +175,7 @@ absl::Status adopt_pending_genesis(const pb::Genesis& pending,
 absl::Status retry_until_available(const std::function<absl::Status()>& attempt,
                                    Duration timeout) {
   const SystemClock clock;
-  RetrySchedule retries({.max_delay = 25 * kMillisecond},
+  RetrySchedule retries({.max_delay = kPollInterval},
                         clock.get_monotonic_time() + timeout);
   while (true) {
     absl::Status status = attempt();
@@ -309,9 +313,10 @@ absl::Status wait_for_commit_advance(HttpClient& client, Duration timeout) {
 
 absl::Status wait_for_full_redundancy(HttpClient& client, Duration timeout,
                                       const std::function<bool()>& is_waived) {
-  return wait_until_stable(
+  return retry_until_available(
       [&] {
-        const absl::Status status = check_full_redundancy(client);
+        const absl::Status status =
+            check_stable_status(client, check_full_redundancy);
         return !status.ok() && is_waived && is_waived() ? absl::OkStatus()
                                                         : status;
       },
@@ -389,8 +394,13 @@ absl::Status set_node_drained(HttpClient& client, NodeIndex node,
       },
       timeout));
   if (!is_drained) return absl::OkStatus();
-  return wait_until_stable([&] { return check_node_has_no_lp(client, node); },
-                           timeout);
+  return retry_until_available(
+      [&] {
+        return check_stable_status(client, [node](const json& status) {
+          return check_node_has_no_lp(status, node);
+        });
+      },
+      timeout);
 }
 
 }  // namespace twinwarp

@@ -95,6 +95,7 @@ absl::Status NodeIncarnation::start(DiskStorage::EarlierLayout earlier_layout) {
           .url = config_.nodes[index_].url,
           .zone = config_.nodes[index_].zone,
           .is_tiebreaker = find_tiebreaker(config_.list_zones()) == index_,
+          .configured_zones = config_.list_zones(),
           .memory_budget_bytes = config_.memory_budget_bytes,
           .has_unbounded_optimism = config_.has_unbounded_optimism,
           .model_loader = {std::bind_front(load_node_model, config_.slow_lp),

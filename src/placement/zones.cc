@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <numeric>
 
 #include "cluster/voter_set.h"
 
@@ -60,17 +61,23 @@ bool is_within_fault_model(const ZoneMap& zones,
          });
 }
 
-std::set<NodeIndex> choose_voters(std::span<const std::string> names) {
+std::set<NodeIndex> choose_voters(std::span<const std::string> names,
+                                  const std::set<NodeIndex>& avoided_nodes) {
   const std::size_t voter_count = get_voter_count(names.size());
   std::set<NodeIndex> voters;
   std::map<std::string, std::size_t> counts;
-  for (NodeIndex node = 0; node < names.size() && voters.size() < voter_count;
-       ++node) {
+  std::vector<NodeIndex> nodes(names.size());
+  std::iota(nodes.begin(), nodes.end(), 0);
+  std::ranges::stable_partition(
+      nodes, [&](NodeIndex node) { return !avoided_nodes.contains(node); });
+  for (const NodeIndex node : nodes) {
+    if (voters.size() == voter_count || avoided_nodes.contains(node)) break;
     if (names[node].empty() || ++counts[names[node]] <= kMaxFaultCount)
       voters.insert(node);
   }
-  for (NodeIndex node = 0; voters.size() < voter_count; ++node)
-    voters.insert(node);
+  for (const NodeIndex node : nodes) {
+    if (voters.size() < voter_count) voters.insert(node);
+  }
   return voters;
 }
 
@@ -86,7 +93,12 @@ std::optional<NodeIndex> find_tiebreaker(std::span<const std::string> names) {
   return others.front();
 }
 
-std::string describe_zone_risk(const pb::ClusterStatus& status) {
+std::string describe_zone_risk(const pb::ClusterStatus& status,
+                               const std::string& reported_risk,
+                               std::optional<NodeIndex> wrong_clock_voter) {
+  if (!reported_risk.empty()) return reported_risk;
+  if (wrong_clock_voter)
+    return fmt::format("the clock of voter {} is wrong", *wrong_clock_voter);
   const pb::Configuration& configuration = status.configuration();
   const ZoneMap zones = create_zone_map(configuration);
   if (std::string risk = describe_voter_risk(status, zones); !risk.empty())

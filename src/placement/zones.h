@@ -29,13 +29,19 @@ bool is_within_fault_model(const ZoneMap& zones,
                            const std::set<NodeIndex>& nodes);
 
 // Returns the first nodes of which no zone has a quorum, as far as the zones
-// allow. They include node 0.
-std::set<NodeIndex> choose_voters(std::span<const std::string> names);
+// allow. They include node 0, unless it is among `avoided_nodes`, which are the
+// last choice.
+std::set<NodeIndex> choose_voters(
+    std::span<const std::string> names,
+    const std::set<NodeIndex>& avoided_nodes = {});
 
 // With exactly three zones, returns the only node that is alone in its zone.
 std::optional<NodeIndex> find_tiebreaker(std::span<const std::string> names);
 
-// Returns the value of ClusterStatus.zone_risk for the rest of `status`.
-std::string describe_zone_risk(const pb::ClusterStatus& status);
+// Returns the value of ClusterStatus.zone_risk for the rest of `status`, and
+// for Report.zone_risk.
+std::string describe_zone_risk(
+    const pb::ClusterStatus& status, const std::string& reported_risk = "",
+    std::optional<NodeIndex> wrong_clock_voter = std::nullopt);
 
 }  // namespace twinwarp

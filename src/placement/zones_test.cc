@@ -189,6 +189,13 @@ TEST(ZonesTest, AnyHistoryEndsInAStablePlacementOverTwoZones) {
   }
 }
 
+TEST(ZonesTest, AvoidedNodesAreTheLastChoiceForVoters) {
+  const std::vector<std::string> names = {"a", "a", "a", "b", "b", "c", "c"};
+  EXPECT_THAT(choose_voters(names, {5}), testing::ElementsAre(0, 1, 3, 4, 6));
+  EXPECT_THAT(choose_voters(names, {4, 5, 6}),
+              testing::ElementsAre(0, 1, 2, 3, 4));
+}
+
 TEST(ZonesTest, RiskNamesItsCause) {
   pb::ClusterStatus status;
   pb::Configuration& configuration = *status.mutable_configuration();

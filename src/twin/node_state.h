@@ -14,6 +14,7 @@
 #include "ingest/write_order.h"
 #include "membership/peer_connector.h"
 #include "membership/stall_meter.h"
+#include "membership/zone_risk_monitor.h"
 #include "query/query_service.h"
 #include "replication/replica_store.h"
 #include "replication/segment_loader.h"
@@ -37,6 +38,7 @@ struct NodeState {
         gate_sources(context, view),
         tree(context),
         connector(context),
+        zone_risks(context),
         stalls(context.clock) {}
 
   ClusterView view;
@@ -58,6 +60,7 @@ struct NodeState {
   // See TwinService::set_missing_record_count.
   std::uint64_t missing_record_count = 0;
   PeerConnector connector;
+  ZoneRiskMonitor zone_risks;
   StallMeter stalls;
 };
 

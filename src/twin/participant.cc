@@ -48,6 +48,7 @@ void Participant::tick() {
        .transfer_timeout = context_.get_silent_link_timeout() / 3});
   if (epoch_) epoch_->tick();
   state_.connector.tick();
+  state_.zone_risks.tick();
   const Time now = context_.get_running_time();
   requests_.expire_requests(now);
   const bool is_connected = epoch_ && epoch_->is_connected();
@@ -225,6 +226,7 @@ void Participant::handle_directive(pb::Directive& directive) {
       context_.network.get_disk_owners().adopt_table(next_disk_owners_);
       context_.record_members(state_.view.configuration);
       state_.connector.start_epoch(state_.view.configuration);
+      state_.zone_risks.start_epoch(state_.view.configuration);
       on_activated_();
       start_runtime();
     }

@@ -218,6 +218,7 @@ void PrimaryRuntime::add_warnings(pb::Report& report) const {
   }
   if (const auto detour = context_.messenger.get_routes().describe_detour())
     report.add_problems(*detour);
+  report.set_zone_risk(state_.zone_risks.describe_risk(is_disk_full(space)));
   for (const std::string& warning : maintainer_->get_warnings()) {
     report.add_problems(warning);
   }

@@ -5,6 +5,7 @@
 #include <functional>
 #include <memory>
 #include <string>
+#include <vector>
 
 #include "base/clock.h"
 #include "storage/storage.h"
@@ -24,6 +25,8 @@ struct TwinNodeOptions {
   // As in pb::Member.
   std::string zone;
   bool is_tiebreaker = false;
+  // Of all nodes in this node's configuration file, by index.
+  std::vector<std::string> configured_zones = {};
   // For the whole process; the live twin uses at most half.
   std::size_t memory_budget_bytes = std::size_t{512} << 20;
   // The size of the sealed segments that are compacted into one block.

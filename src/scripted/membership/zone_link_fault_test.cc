@@ -72,5 +72,32 @@ TEST_F(ZoneLinkFaultTest, CommitContinuesIfTwoNodesReachOnlyTheTiebreaker) {
   EXPECT_EQ(cluster.get_service(6).get_configuration().epoch(), epoch);
 }
 
+TEST_F(ZoneLinkFaultTest, ARelayedLinkIsARiskWhicheverZoneCoordinates) {
+  for (const std::vector<NodeIndex>& room :
+       {std::vector<NodeIndex>{0, 1, 2}, {3, 4, 5}}) {
+    ScriptedCluster& cluster = start_zones("aaabbbc");
+    const auto is_survivable = [&] {
+      return read_status(0).zone_risk().empty();
+    };
+    ASSERT_TRUE(cluster.run_until(kMinute, is_survivable));
+    cluster.get_network().cut_links(6, room);
+    cluster.run_for(10 * kSecond);
+    EXPECT_THAT(read_status(0).zone_risk(), testing::HasSubstr("only through"));
+    cluster.get_network().heal_links();
+    EXPECT_TRUE(cluster.run_until(kMinute, is_survivable));
+  }
+}
+
+TEST_F(ZoneLinkFaultTest, AFaultyVoterThatRespondsIsARisk) {
+  ScriptedCluster& cluster = start_zones("aaabbbc");
+  cluster.get_machine(6).clock_error = -kHour;
+  cluster.run_for(5 * kSecond);
+  EXPECT_EQ(read_status(0).zone_risk(), "the clock of voter 6 is wrong");
+  cluster.get_machine(6).clock_error = 0;
+  cluster.get_disk(6).free_bytes = 0;
+  cluster.run_for(5 * kSecond);
+  EXPECT_EQ(read_status(0).zone_risk(), "the disk of voter 6 is full");
+}
+
 }  // namespace
 }  // namespace twinwarp::scripted

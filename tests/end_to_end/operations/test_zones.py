@@ -1,6 +1,7 @@
 """Zones in the configuration, in status and in the operator's commands."""
 
 import json
+import signal
 import time
 
 import pytest
@@ -64,6 +65,9 @@ def test_running_cluster_adopts_zones(start_cluster):
         path.write_text(json.dumps(config))
 
     set_zones("aaabccb")
+    cluster.kill_node(0)
+    cluster.start_node(0)
+    assert "restart the nodes in turn" in wait_for_redundancy(cluster)["reason"]
     cluster.run_command("restart")
     assert '"a" has the voters [0, 1, 2]' in wait_for_redundancy(cluster)["reason"]
 
@@ -98,6 +102,18 @@ def test_restored_and_added_nodes_get_zones(start_cluster, tmp_path):
     destroy_nodes(cluster, range(3))
     cluster.wait_for_commit(time.time_ns(), node=8)
     run_twinwarp("verify", "--url", cluster.urls[8])
+
+
+def test_wait_outlasts_the_failure_timeout_of_a_voter(start_cluster):
+    cluster = start_cluster(*OPTIONS, "--zones=2", "--tiebreaker")
+    run_twinwarp("cluster", "set", "--url", cluster.url, "--failure-timeout=2s")
+    wait_until(lambda: cluster.get_json("/v1/status")["zone_loss"] == SURVIVABLE)
+    cluster.signal_node(4, signal.SIGSTOP)
+    try:
+        command = ("cluster", "wait", "--url", cluster.url, "--timeout=1s")
+        assert run_twinwarp(*command, check=False).returncode == 1
+    finally:
+        cluster.signal_node(4, signal.SIGCONT)
 
 
 @pytest.mark.parametrize(
