@@ -164,7 +164,8 @@ void LateArchive::read_window(const pb::LateRead& read,
   const auto window = std::make_shared<pb::LateWindow>();
   *window->mutable_end() = read.end();
   call_voters<pb::LatePageReply>(
-      twin_, Lane::kBulk, read, kReadTimeout, QuorumRule::kRepairedMajority,
+      twin_, Lane::kBulk, read, kReadTimeout,
+      QuorumRule::kRepairedMajorityOrParticipants,
       [window, done = std::move(done)](const absl::Status& status) {
         if (!status.ok()) return done(status);
         done(std::move(*window));

@@ -88,6 +88,26 @@ absl::Status copy_series_claims(RetryingClient& client,
                                  : archive.write_series_claims(claims);
 }
 
+// Copies what the voters store. `commit_point` was read before the call.
+absl::Status copy_cluster_records(const ClientOptions& options,
+                                  Duration retry_timeout, Time commit_point,
+                                  BackupArchive& archive) {
+  RetryingClient client(options, retry_timeout);
+  absl::Status status = copy_series_claims(client, archive);
+  status.Update(
+      back_up_late_readings(options, archive.directory, retry_timeout));
+  status.Update(back_up_table(
+      [&client](const std::string& target) {
+        return client.fetch_body(target);
+      },
+      archive.directory, commit_point));
+  TWINWARP_RETURN_IF_ERROR(status);
+  TWINWARP_ASSIGN_OR_RETURN(archive.table_files,
+                            list_table_files(archive.directory));
+  archive.records_time = commit_point;
+  return absl::OkStatus();
+}
+
 absl::Status report_backup_time(RetryingClient& client,
                                 const pb::Genesis& cluster_genesis,
                                 const BackupArchive& archive) {
@@ -108,7 +128,8 @@ absl::Status report_backup_time(RetryingClient& client,
 // unless the last files are lost. Fails with kOutOfRange if an intact end has
 // expired.
 absl::StatusOr<Time> find_resume_time(RetryingClient& client,
-                                      const BackupArchive& archive) {
+                                      const BackupArchive& archive,
+                                      Time retained_time) {
   const Time first_time = archive.interval.first_time;
   for (Time time = archive.interval.last_time; time >= first_time;
        time -= archive.genesis.settings().segment_duration()) {
@@ -131,19 +152,20 @@ absl::StatusOr<Time> find_resume_time(RetryingClient& client,
     return create_divergence_error(
         archive, "their digests differ at " + format_time(time));
   }
-  return first_time;
+  return first_time < retained_time ? archive.interval.last_time : first_time;
 }
 
 absl::Status extend_backup(RetryingClient& client, BackupCopier& copier,
                            const BackupArchive& cluster,
                            BackupArchive& archive) {
   TWINWARP_RETURN_IF_ERROR(check_same_cluster(archive, cluster));
-  const absl::StatusOr<Time> time = find_resume_time(client, archive);
+  const Time retained_time = cluster.interval.first_time;
+  const absl::StatusOr<Time> time =
+      find_resume_time(client, archive, retained_time);
   absl::Status status =
       time.ok()
           ? copier.copy_history(*time, cluster.interval.last_time, archive)
           : time.status();
-  const Time retained_time = cluster.interval.first_time;
   if (!absl::IsOutOfRange(status) ||
       retained_time <= archive.interval.last_time) {
     return status;
@@ -153,11 +175,19 @@ absl::Status extend_backup(RetryingClient& client, BackupCopier& copier,
                              archive);
 }
 
+// An interrupted first run leaves the records of its cluster.
+absl::Status check_earlier_genesis(const BackupArchive& cluster) {
+  BackupArchive earlier = cluster;
+  return earlier.read_genesis().ok() ? check_cluster_id(earlier, cluster)
+                                     : absl::OkStatus();
+}
+
 // Fills a directory that has no manifest. If that is lost, the files may have
 // the only copy of expired history.
 absl::Status start_backup(RetryingClient& client, BackupCopier& copier,
                           const BackupArchive& cluster,
                           BackupArchive& archive) {
+  TWINWARP_RETURN_IF_ERROR(check_earlier_genesis(cluster));
   const Time time = cluster.interval.first_time;
   const BackupInterval stored =
       BackupReader(cluster).extend_interval({time, time});
@@ -189,9 +219,16 @@ absl::StatusOr<BackupArchive> back_up_history(
   TWINWARP_ASSIGN_OR_RETURN(
       cluster.drained_addresses,
       fetch_drained_addresses(client_options, retry_timeout));
+  // A failure must not keep the history from being copied.
+  absl::Status record_status;
+  const RecordCopier copy_records = [&](BackupArchive& target) {
+    if (!record_status.ok()) return;
+    record_status = copy_cluster_records(client_options, retry_timeout,
+                                         cluster.interval.last_time, target);
+  };
   BackupCopier copier(
       create_cluster_fetchers(client_options, retry_timeout, cluster.genesis),
-      cluster);
+      cluster, copy_records);
   absl::StatusOr<BackupArchive> archive =
       BackupArchive::open(directory, &cluster.genesis);
   absl::Status status = archive.status();
@@ -201,19 +238,22 @@ absl::StatusOr<BackupArchive> back_up_history(
   } else if (status.ok()) {
     status = extend_backup(client, copier, cluster, *archive);
   }
+  if (is_lost_segment_error(status)) {
+    fmt::print(stderr, "warning: {}\n", std::string(status.message()));
+    // Its replicas have had retry_timeout to return.
+    copier.set_fetchers(
+        create_cluster_fetchers(client_options, 0, cluster.genesis));
+    status =
+        copier.copy_around_lost_segments(cluster.interval.last_time, *archive);
+  }
   TWINWARP_RETURN_IF_ERROR(status);
   if (archive->directory_id == 0)
     archive->directory_id = generate_random_id() % UINT32_MAX + 1;
   status = copier.repair_files(*archive);
+  // For the revocations during a long run.
+  copy_records(*archive);
+  status.Update(record_status);
   status.Update(archive->write_manifest());
-  status.Update(copy_series_claims(client, *archive));
-  status.Update(
-      back_up_late_readings(client_options, directory, retry_timeout));
-  status.Update(back_up_table(
-      [&client](const std::string& target) {
-        return client.fetch_body(target);
-      },
-      directory, cluster.interval.last_time));
   status.Update(report_backup_time(client, cluster.genesis, *archive));
   TWINWARP_RETURN_IF_ERROR(status);
   return archive;

@@ -79,9 +79,7 @@ absl::StatusOr<BackupArchive> BackupArchive::open(
   BackupArchive archive{.directory = directory,
                         .lp_count = lp_count,
                         .interval = {*first_time, *last_time}};
-  if (absl::Status status =
-          read_backup_message(directory / kGenesisFile, archive.genesis);
-      !status.ok()) {
+  if (absl::Status status = archive.read_genesis(); !status.ok()) {
     if (cluster_genesis == nullptr) return status;
     fmt::print(stderr, "warning: {}\n", std::string(status.message()));
     // read_segments refuses the files if it is that of another cluster.
@@ -93,6 +91,7 @@ absl::StatusOr<BackupArchive> BackupArchive::open(
   if (!has_checksum) {
     // Damage may have shortened the interval. A longer one lacks its files.
     archive.interval = BackupReader(archive).extend_interval(archive.interval);
+    archive.records_time = archive.interval.last_time;
     return archive;
   }
   for (const json& interval : manifest.at("earlier_intervals")) {
@@ -104,7 +103,15 @@ absl::StatusOr<BackupArchive> BackupArchive::open(
   manifest.at("drained_addresses").get_to(archive.drained_addresses);
   manifest.at("next_verified_index").get_to(archive.next_verified_index);
   archive.directory_id = manifest.value("directory_id", 0U);
+  // Releases that write the formats 4 and 5 lack these two.
+  archive.records_time =
+      read_time(manifest["records_time"]).value_or(*last_time);
+  archive.table_files = manifest.value("table_files", archive.table_files);
   return archive;
+}
+
+bool BackupArchive::has_manifest() const {
+  return fs::exists(directory / kManifestFile);
 }
 
 std::vector<BackupInterval> BackupArchive::list_intervals() const {
@@ -146,6 +153,10 @@ absl::Status BackupArchive::write_series_claims(
   return write_backup_message(directory / kSeriesClaimsFile, claims);
 }
 
+absl::Status BackupArchive::read_genesis() {
+  return read_backup_message(directory / kGenesisFile, genesis);
+}
+
 absl::Status BackupArchive::write_genesis() const {
   return write_backup_message(directory / kGenesisFile, genesis);
 }
@@ -156,7 +167,9 @@ absl::Status BackupArchive::write_manifest() const {
                    {"lp_count", lp_count},
                    {"directory_id", directory_id},
                    {"drained_addresses", drained_addresses},
-                   {"next_verified_index", next_verified_index}});
+                   {"next_verified_index", next_verified_index},
+                   {"records_time", format_time(records_time)},
+                   {"table_files", table_files}});
   const std::string checksum = compute_sha256(manifest.dump());
   manifest["sha256"] = checksum;
   return write_file_durably(directory / kManifestFile, manifest.dump(2) + "\n");

@@ -3,6 +3,7 @@
 #include <filesystem>
 #include <nlohmann/json_fwd.hpp>
 #include <optional>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -54,6 +55,8 @@ struct BackupArchive {
     return create_segment_layout(genesis, lp_count);
   }
 
+  bool has_manifest() const;
+
   // Oldest first; the last one is `interval`.
   std::vector<BackupInterval> list_intervals() const;
   // Adds `interval` to earlier_intervals, and begins an empty one at `time`.
@@ -65,6 +68,7 @@ struct BackupArchive {
   absl::StatusOr<pb::SeriesClaims> read_series_claims() const;
   absl::Status write_series_claims(const pb::SeriesClaims& claims) const;
 
+  absl::Status read_genesis();
   absl::Status write_genesis() const;
   // Requires: the genesis and the segments of `interval` are written.
   absl::Status write_manifest() const;
@@ -83,6 +87,11 @@ struct BackupArchive {
   // Identifies the directory to the cluster, which keeps the history that it
   // lacks. 0 in the backups of earlier releases.
   std::uint32_t directory_id = 0;
+  // The backup has every series claim, late reading, token and audit entry that
+  // the cluster had confirmed when this time was committed.
+  Time records_time = 0;
+  // See list_table_files.
+  std::set<std::string> table_files;
 };
 
 }  // namespace twinwarp

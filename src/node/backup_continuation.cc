@@ -27,14 +27,20 @@ absl::Status create_divergence_error(const BackupArchive& archive,
       evidence));
 }
 
-absl::Status check_same_cluster(const BackupArchive& archive,
-                                const BackupArchive& cluster) {
+absl::Status check_cluster_id(const BackupArchive& archive,
+                              const BackupArchive& cluster) {
   if (archive.genesis.cluster_id() != cluster.genesis.cluster_id()) {
     return absl::FailedPreconditionError(fmt::format(
         "\"{}\" is a backup of cluster {:016x}, not of cluster {:016x}",
         cluster.directory.string(), archive.genesis.cluster_id(),
         cluster.genesis.cluster_id()));
   }
+  return absl::OkStatus();
+}
+
+absl::Status check_same_cluster(const BackupArchive& archive,
+                                const BackupArchive& cluster) {
+  TWINWARP_RETURN_IF_ERROR(check_cluster_id(archive, cluster));
   const Time last_time = archive.interval.last_time;
   if (cluster.interval.last_time < last_time) {
     return create_divergence_error(

@@ -19,4 +19,7 @@ absl::Status create_divergence_error(const BackupArchive& archive,
 absl::Status check_same_cluster(const BackupArchive& archive,
                                 const BackupArchive& cluster);
 
+absl::Status check_cluster_id(const BackupArchive& archive,
+                              const BackupArchive& cluster);
+
 }  // namespace twinwarp

@@ -8,6 +8,7 @@
 #include <future>
 #include <utility>
 
+#include "absl/strings/match.h"
 #include "base/record_codec.h"
 #include "node/cluster_operations.h"
 #include "storage/storage_key.h"
@@ -60,6 +61,11 @@ absl::StatusOr<std::string> RetryingClient::fetch_body(
   return std::move(response.body);
 }
 
+bool is_lost_segment_error(const absl::Status& status) {
+  return absl::StrContains(status.message(),
+                           "no reachable node has an intact copy");
+}
+
 std::vector<EntryFetcher> create_cluster_fetchers(const ClientOptions& options,
                                                   Duration retry_timeout,
                                                   const pb::Genesis& genesis) {
@@ -91,6 +97,7 @@ absl::Status BackupCopier::copy_history(Time time, Time last_time,
     if (std::exchange(is_first_step, false)) {
       archive.genesis = cluster_.genesis;
       TWINWARP_RETURN_IF_ERROR(archive.write_genesis());
+      if (copy_records_) std::exchange(copy_records_, {})(archive);
     }
     archive.interval.last_time = time = end_time;
     archive.drained_addresses = cluster_.drained_addresses;
@@ -102,6 +109,32 @@ absl::Status BackupCopier::copy_history(Time time, Time last_time,
                              min_step_length, kMaxStepFactor * min_step_length);
   } while (time < last_time);
   return absl::OkStatus();
+}
+
+absl::Status BackupCopier::copy_around_lost_segments(Time last_time,
+                                                     BackupArchive& archive) {
+  const Duration step = cluster_.genesis.settings().segment_duration();
+  const Time& time = archive.interval.last_time;
+  absl::Status status;
+  do {
+    // The failed step has fetched entries that it has not written.
+    ranges_.clear();
+    do {
+      status = copy_history(time, std::min(time + step, last_time), archive);
+    } while (status.ok() && time < last_time);
+    for (Time first_time = time;
+         is_lost_segment_error(status) && first_time < last_time;) {
+      first_time = std::min(first_time + step, last_time);
+      BackupArchive next = archive;
+      next.begin_interval(first_time);
+      if (!archive.has_manifest()) next.earlier_intervals.clear();
+      status = copy_history(first_time, first_time, next);
+      if (status.ok()) archive = std::move(next);
+    }
+    TWINWARP_RETURN_IF_ERROR(status);
+    status = copy_history(time, last_time, archive);
+  } while (is_lost_segment_error(status));
+  return status;
 }
 
 absl::Status BackupCopier::copy_step(BackupInterval interval, Time end_time) {

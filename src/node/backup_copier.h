@@ -28,6 +28,12 @@ class RetryingClient {
 using EntryFetcher =
     std::function<absl::Status(LpIndex lp, pb::BackupFile::Entry& entry)>;
 
+// Copies what the voters store, and updates records_time and table_files.
+using RecordCopier = std::function<void(BackupArchive& archive)>;
+
+// Whether a request has failed because a segment has no intact copy.
+bool is_lost_segment_error(const absl::Status& status);
+
 // Returns one for each connection to a running cluster.
 std::vector<EntryFetcher> create_cluster_fetchers(const ClientOptions& options,
                                                   Duration retry_timeout,
@@ -37,16 +43,27 @@ std::vector<EntryFetcher> create_cluster_fetchers(const ClientOptions& options,
 class BackupCopier {
  public:
   // `cluster` has the directory, and the cluster's genesis. Each of `fetchers`
-  // gets a thread.
-  BackupCopier(std::vector<EntryFetcher> fetchers, BackupArchive cluster)
+  // gets a thread. `copy_records` runs once, before the first manifest.
+  BackupCopier(std::vector<EntryFetcher> fetchers, BackupArchive cluster,
+               RecordCopier copy_records = {})
       : cluster_(std::move(cluster)),
         layout_(cluster_.get_layout()),
-        fetchers_(std::move(fetchers)) {}
+        fetchers_(std::move(fetchers)),
+        copy_records_(std::move(copy_records)) {}
+
+  void set_fetchers(std::vector<EntryFetcher> fetchers) {
+    fetchers_ = std::move(fetchers);
+  }
 
   // Copies the history from `time` through `last_time`, and writes the manifest
   // after each step. Changes `archive` only as far as that is written. Fails
   // with kOutOfRange if that history has expired.
   absl::Status copy_history(Time time, Time last_time, BackupArchive& archive);
+
+  // Continues after is_lost_segment_error, and begins an interval after each
+  // lost segment. Up to one segment_duration on either side is left out too.
+  absl::Status copy_around_lost_segments(Time last_time,
+                                         BackupArchive& archive);
 
   // Copies again what the intervals of `archive` have lost. Checks that every
   // file exists, and reads those from next_verified_index on, which it
@@ -77,6 +94,7 @@ class BackupCopier {
   const BackupArchive cluster_;
   const SegmentLayout layout_;
   std::vector<EntryFetcher> fetchers_;
+  RecordCopier copy_records_;
   std::map<LpIndex, EntryRange> ranges_;
   // Of the file that was changed last.
   std::optional<SegmentIndex> changed_index_;

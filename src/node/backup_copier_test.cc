@@ -23,14 +23,20 @@ class BackupCopierTest : public testing::Test {
     return fmt::format("{:<{}}", end_time, segment_size_);
   }
 
-  BackupCopier create_copier() {
+  BackupCopier create_copier(RecordCopier copy_records = {}) {
     return {{[this](LpIndex, pb::BackupFile::Entry& entry) {
               if (entry.end_time() <= expired_time_)
                 return absl::OutOfRangeError("expired");
+              if (lost_indexes_.contains(archive_.get_layout()
+                                             .find_segment(0, entry.end_time())
+                                             .index))
+                return absl::UnavailableError(
+                    "no reachable node has an intact copy of it");
               entry.set_segment(create_segment(entry.end_time()));
               return absl::OkStatus();
             }},
-            archive_};
+            archive_,
+            std::move(copy_records)};
   }
 
   Time get_begin_time(SegmentIndex index) const {
@@ -65,6 +71,7 @@ class BackupCopierTest : public testing::Test {
                          .lp_count = 1};
   std::size_t segment_size_ = 100;
   Time expired_time_ = kMinTime;
+  std::set<SegmentIndex> lost_indexes_;
 };
 
 TEST_F(BackupCopierTest, SmallSegmentsSharePacks) {
@@ -73,6 +80,36 @@ TEST_F(BackupCopierTest, SmallSegmentsSharePacks) {
   EXPECT_EQ(count_files("segments/packs"), 3);
   EXPECT_EQ(count_files("segments/0"), 0);
   expect_segments(300);
+}
+
+TEST_F(BackupCopierTest, RecordsAreCopiedOnceBeforeTheFirstManifest) {
+  int call_count = 0;
+  BackupCopier copier = create_copier([&](BackupArchive& archive) {
+    EXPECT_FALSE(archive.has_manifest());
+    archive.records_time = ++call_count;
+  });
+  lost_indexes_ = {50};
+  EXPECT_FALSE(copier.copy_history(0, get_begin_time(100), archive_).ok());
+  EXPECT_EQ(BackupArchive::open(archive_.directory)->records_time, 1);
+}
+
+TEST_F(BackupCopierTest, AnIntervalBeginsAfterEachLostSegment) {
+  lost_indexes_ = {0, 30, 31, 70};
+  BackupCopier copier = create_copier();
+  ASSERT_TRUE(is_lost_segment_error(
+      copier.copy_history(0, get_begin_time(100), archive_)));
+  ASSERT_TRUE(
+      copier.copy_around_lost_segments(get_begin_time(100), archive_).ok());
+  std::vector<std::pair<Time, Time>> intervals;
+  for (const BackupInterval interval :
+       BackupArchive::open(archive_.directory)->list_intervals())
+    intervals.emplace_back(interval.first_time, interval.last_time);
+  const std::vector<std::pair<Time, Time>> expected = {
+      {get_begin_time(2), get_begin_time(30)},
+      {get_begin_time(33), get_begin_time(70)},
+      {get_begin_time(72), get_begin_time(100)}};
+  EXPECT_EQ(intervals, expected);
+  EXPECT_TRUE(copier.repair_files(archive_).ok());
 }
 
 TEST_F(BackupCopierTest, ALargePackIsSplitAndItsOldCopyIsIgnored) {

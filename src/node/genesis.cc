@@ -17,9 +17,11 @@
 
 namespace twinwarp {
 
-void set_initial_nodes(const ClusterConfig& config, pb::Genesis& genesis) {
+void set_initial_nodes(const ClusterConfig& config, pb::Genesis& genesis,
+                       const std::set<NodeIndex>& removed_nodes) {
   genesis.set_node_count(config.nodes.size());
-  const std::set<NodeIndex> voters = choose_voters(config.list_zones());
+  const std::set<NodeIndex> voters =
+      choose_voters(config.list_zones(), removed_nodes);
   genesis.mutable_voters()->Assign(voters.begin(), voters.end());
 }
 

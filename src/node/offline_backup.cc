@@ -16,6 +16,7 @@
 #include "node/genesis.h"
 #include "node/late_backup.h"
 #include "node/stopped_disk.h"
+#include "node/table_backup.h"
 #include "storage/file_io.h"
 
 namespace twinwarp {
@@ -114,8 +115,9 @@ absl::Status check_equal_digests(OfflineHistory& history,
 }
 
 // Fails with kNotFound if there is neither a backup nor a complete time.
-absl::StatusOr<BackupArchive> copy_complete_times(OfflineHistory& history,
-                                                  const fs::path& directory) {
+absl::StatusOr<BackupArchive> copy_complete_times(
+    OfflineHistory& history, const fs::path& directory,
+    const RecordCopier& copy_records) {
   const BackupArchive cluster = describe_disks(history, directory);
   absl::StatusOr<BackupArchive> archive = BackupArchive::open(directory);
   if (!absl::IsNotFound(archive.status())) {
@@ -129,7 +131,7 @@ absl::StatusOr<BackupArchive> copy_complete_times(OfflineHistory& history,
   BackupCopier copier({[&history](LpIndex lp, pb::BackupFile::Entry& entry) {
                         return fetch_offline_entry(history, lp, entry);
                       }},
-                      cluster);
+                      cluster, copy_records);
   for (const auto& times : history.find_complete_times()) {
     const Time first_time = boost::icl::first(times);
     const Time last_time = boost::icl::last(times);
@@ -179,20 +181,29 @@ std::vector<NodeIndex> list_absent_nodes(const OfflineHistory& history) {
   return nodes;
 }
 
-void print_losses(const OfflineBackup& backup, const VoterSet& voters) {
+std::size_t count_absent_voters(const OfflineHistory& history) {
+  return std::ranges::count_if(
+      VoterSet(history.get_genesis()),
+      [&](NodeIndex voter) { return !history.get_nodes().contains(voter); });
+}
+
+// Each record of the voters is on a quorum of them.
+bool may_lack_records(const OfflineHistory& history) {
+  return count_absent_voters(history) >=
+         VoterSet(history.get_genesis()).get_quorum_size();
+}
+
+void print_losses(const OfflineBackup& backup, const OfflineHistory& history) {
   if (!backup.absent_nodes.empty()) {
     fmt::print(stderr, "warning: no disk of the nodes [{}] was read\n",
                fmt::join(backup.absent_nodes, ", "));
   }
-  const std::size_t absent_voter_count = std::ranges::count_if(
-      backup.absent_nodes,
-      [&voters](NodeIndex node) { return voters.contains_node(node); });
-  if (absent_voter_count >= voters.get_quorum_size()) {
+  if (may_lack_records(history)) {
     fmt::print(stderr,
-               "warning: {} of them are voters, so late readings and series "
-               "claims may be missing, and the cluster may have committed "
-               "history after {}\n",
-               absent_voter_count, format_time(backup.commit_time));
+               "warning: {} of them are voters, so late readings, series "
+               "claims, tokens, revocations and audit entries may be missing, "
+               "and the cluster may have committed history after {}\n",
+               count_absent_voters(history), format_time(backup.commit_time));
   }
   const auto& missing = backup.missing_history;
   for (std::size_t index = 0;
@@ -208,7 +219,7 @@ void print_losses(const OfflineBackup& backup, const VoterSet& voters) {
 }
 
 absl::Status copy_voter_records(const OfflineHistory& history,
-                                const BackupArchive& archive) {
+                                BackupArchive& archive) {
   // It only merges the claims, since its disk discards writes.
   SeriesClaimStore merged(*history.get_disks().front());
   const auto merge_claims = [&merged](pb::SeriesClaims claims) {
@@ -223,6 +234,7 @@ absl::Status copy_voter_records(const OfflineHistory& history,
   };
   for (OfflineDisk* disk : history.get_disks()) {
     merge_claims(list_claims(SeriesClaimStore(*disk)));
+    TWINWARP_RETURN_IF_ERROR(copy_stored_table(*disk, archive.directory));
     TWINWARP_ASSIGN_OR_RETURN(const std::size_t damaged_count,
                               copy_late_blocks(*disk, archive.directory));
     if (damaged_count > 0) {
@@ -235,8 +247,16 @@ absl::Status copy_voter_records(const OfflineHistory& history,
                             archive.read_series_claims());
   merge_claims(std::move(saved));
   const pb::SeriesClaims claims = list_claims(merged);
-  return claims.claims().empty() ? absl::OkStatus()
-                                 : archive.write_series_claims(claims);
+  if (!claims.claims().empty())
+    TWINWARP_RETURN_IF_ERROR(archive.write_series_claims(claims));
+  TWINWARP_ASSIGN_OR_RETURN(std::set<std::string> names,
+                            list_table_files(archive.directory));
+  archive.table_files.merge(names);
+  if (!may_lack_records(history)) {
+    archive.records_time =
+        std::max(archive.records_time, history.get_commit_time());
+  }
+  return absl::OkStatus();
 }
 
 }  // namespace
@@ -269,8 +289,12 @@ absl::StatusOr<OfflineBackup> back_up_stopped_nodes(
       open_stopped_disks(data_directories, copy_directory));
   TWINWARP_ASSIGN_OR_RETURN(OfflineHistory history,
                             read_offline_history(disks));
+  std::optional<absl::Status> record_status;
+  const RecordCopier copy_records = [&](BackupArchive& target) {
+    record_status = copy_voter_records(history, target);
+  };
   absl::StatusOr<BackupArchive> archive =
-      copy_complete_times(history, directory);
+      copy_complete_times(history, directory, copy_records);
   if (!absl::IsNotFound(archive.status()))
     TWINWARP_RETURN_IF_ERROR(archive.status());
   OfflineBackup backup{
@@ -279,13 +303,17 @@ absl::StatusOr<OfflineBackup> back_up_stopped_nodes(
       .missing_history = list_missing_history(
           history, archive.ok() ? archive->list_intervals()
                                 : std::vector<BackupInterval>())};
-  print_losses(backup, VoterSet(history.get_genesis()));
+  print_losses(backup, history);
   if (!archive.ok()) {
     return absl::DataLossError(
         "there is no committed time at which these disks have all LPs; add "
         "the disks of further nodes, also old or damaged ones");
   }
-  TWINWARP_RETURN_IF_ERROR(copy_voter_records(history, *archive));
+  if (!record_status) {
+    copy_records(*archive);
+    TWINWARP_RETURN_IF_ERROR(archive->write_manifest());
+  }
+  TWINWARP_RETURN_IF_ERROR(record_status.value());
   backup.archive = *std::move(archive);
   return backup;
 }

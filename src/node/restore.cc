@@ -122,6 +122,25 @@ absl::StatusOr<PartitionedModel> load_compatible_model(
                   archive.lp_count, model.lp_count));
 }
 
+// The entry of a removed node stays in the configuration file.
+bool is_node_drained(const BackupArchive& archive, const NodeConfig& node) {
+  return std::ranges::count(archive.drained_addresses,
+                            format_host_port(node.address)) > 0;
+}
+
+// A drained voter has to keep running.
+std::set<NodeIndex> list_removed_nodes(const BackupArchive& archive,
+                                       const ClusterConfig& config) {
+  std::set<NodeIndex> nodes;
+  for (NodeIndex node = 0; node < config.nodes.size(); ++node) {
+    if (is_node_drained(archive, config.nodes[node]) &&
+        !VoterSet(archive.genesis).contains_node(node)) {
+      nodes.insert(node);
+    }
+  }
+  return nodes;
+}
+
 pb::Genesis create_restored_genesis(const BackupArchive& archive, Time time,
                                     const std::string& label,
                                     const ClusterConfig& config,
@@ -132,7 +151,7 @@ pb::Genesis create_restored_genesis(const BackupArchive& archive, Time time,
   genesis.mutable_switches()->erase(
       genesis.switches().begin() + find_version(genesis, time),
       genesis.switches().end());
-  set_initial_nodes(config, genesis);
+  set_initial_nodes(config, genesis, list_removed_nodes(archive, config));
   *genesis.mutable_settings() = settings;
   // The order in which a map is serialized differs between processes.
   genesis.mutable_settings()->clear_source_max_holds();
@@ -146,15 +165,15 @@ pb::Genesis create_restored_genesis(const BackupArchive& archive, Time time,
 }
 
 pb::ControlState create_control_state(const ClusterConfig& config,
-                                      const BackupArchive& archive) {
+                                      const BackupArchive& archive,
+                                      const pb::Genesis& genesis) {
   const std::uint32_t replica_count = get_replica_count(config.nodes.size());
   std::set<NodeIndex> drained_nodes;
   pb::ControlState state;
   pb::Configuration& configuration = *state.mutable_configuration();
   configuration.set_epoch(kRestoredEpoch);
   const std::vector<std::string> zones = config.list_zones();
-  for (const NodeIndex voter : choose_voters(zones))
-    configuration.add_voters(voter);
+  *configuration.mutable_voters() = genesis.voters();
   const std::optional<NodeIndex> tiebreaker = find_tiebreaker(zones);
   const std::size_t candidate_count = zones.size() - (tiebreaker ? 1 : 0);
   for (NodeIndex node = 0; node < config.nodes.size(); ++node) {
@@ -165,8 +184,7 @@ pb::ControlState create_control_state(const ClusterConfig& config,
     member.set_zone(zones[node]);
     member.set_is_tiebreaker(node == tiebreaker);
     if (node == tiebreaker) member.set_state(pb::Member::DRAINED);
-    // The entry of a removed node stays in the configuration file.
-    if (std::ranges::count(archive.drained_addresses, member.address()) > 0 &&
+    if (is_node_drained(archive, config.nodes[node]) &&
         candidate_count - drained_nodes.size() > replica_count) {
       member.set_state(pb::Member::DRAINED);
       drained_nodes.insert(node);
@@ -325,6 +343,24 @@ class HistoryWriter {
   std::unique_ptr<DiskStorage> storage_;
 };
 
+void print_record_warnings(const BackupArchive& archive, Time restored_time) {
+  if (archive.records_time < restored_time) {
+    fmt::print(stderr,
+               "warning: the backup may lack the tokens, revocations, audit "
+               "entries, late readings and series claims after {}, because its "
+               "last run could not copy them\n",
+               format_time(std::max<Time>(archive.records_time,
+                                          archive.genesis.start_time())));
+  }
+  for (const std::string& name : archive.table_files) {
+    if (fs::exists(archive.directory / name)) continue;
+    fmt::print(stderr,
+               "warning: the backup has lost its file \"{}\", so the restored "
+               "cluster lacks those tokens, revocations or audit entries\n",
+               name);
+  }
+}
+
 }  // namespace
 
 absl::Status restore_node(const BackupArchive& archive,
@@ -351,7 +387,7 @@ absl::Status restore_node(const BackupArchive& archive,
 
   const pb::Genesis genesis =
       create_restored_genesis(archive, time, options.label, config, settings);
-  pb::ControlState state = create_control_state(config, archive);
+  pb::ControlState state = create_control_state(config, archive, genesis);
   *state.mutable_switches() = genesis.switches();
   state.set_backup_time(time);
   WriteBatch batch;
@@ -382,6 +418,7 @@ void print_restore_warnings(const BackupArchive& archive,
                             const ClusterConfig& config) {
   print_gap_warnings(archive);
   const BackupInterval interval = select_interval(archive, options).value();
+  print_record_warnings(archive, interval.last_time);
   const pb::Settings settings =
       choose_restored_settings(archive, interval, options, config.settings);
   const Time floor = get_retention_floor(settings, interval.last_time);

@@ -31,6 +31,15 @@ absl::Status copy_readable_blocks(const fs::path& source,
   return absl::OkStatus();
 }
 
+bool has_damaged_value(DiskStorage& storage) {
+  try {
+    storage.scan("", "\xff", [](auto, auto) { return true; });
+    return false;
+  } catch (const StorageError&) {
+    return true;
+  }
+}
+
 bool is_database(const fs::path& directory) {
   // Formats 1 and 2 lack some of them.
   return fs::exists(directory / kMirrorName) ||
@@ -48,8 +57,16 @@ absl::StatusOr<std::vector<fs::path>> find_databases(
   data_directories.push_back(directory);
   std::vector<fs::path> databases;
   for (const fs::path& data_directory : data_directories) {
-    if (is_database(data_directory / "database"))
-      databases.push_back(data_directory / "database");
+    if (!fs::is_directory(data_directory)) continue;
+    TWINWARP_ASSIGN_OR_RETURN(const auto paths, list_directory(data_directory));
+    std::ranges::copy_if(
+        paths, std::back_inserter(databases), [](const fs::path& path) {
+          // The other two were set aside.
+          const std::string name = path.filename();
+          return (name == "database" || name.starts_with("lost-") ||
+                  name.starts_with("damaged-")) &&
+                 is_database(path);
+        });
   }
   return databases;
 }
@@ -70,14 +87,22 @@ absl::StatusOr<std::unique_ptr<StoppedDisk>> StoppedDisk::open(
   std::unique_ptr<StoppedDisk> disk(new StoppedDisk(database));
   TWINWARP_ASSIGN_OR_RETURN(disk->copy_,
                             DiskStorage::open(copy_directory, [](auto) {}));
+  if (!has_damaged_value(*disk->copy_)) return disk;
+  // The failed read makes the next opening salvage the copy.
+  disk->copy_.reset();
+  TWINWARP_ASSIGN_OR_RETURN(disk->copy_,
+                            DiskStorage::open(copy_directory, [](auto) {}));
   return disk;
 }
 
 std::optional<std::string> StoppedDisk::read(std::string_view key) {
   if (key.starts_with(kSegmentPrefix)) {
     auto segment = segments_.read_segment(key);
-    if (!segment.ok())
-      throw StorageError(std::string(segment.status().message()));
+    if (!segment.ok()) {
+      fmt::print(stderr, "warning: {}\n",
+                 std::string(segment.status().message()));
+      return std::nullopt;
+    }
     if (segment->has_value()) return *std::move(segment);
   }
   // The conversion of format 1 moves its segments into the copy.

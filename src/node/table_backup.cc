@@ -2,12 +2,14 @@
 
 #include <fmt/format.h>
 
-#include <set>
+#include <algorithm>
+#include <random>
 
 #include "absl/strings/escaping.h"
 #include "base/files.h"
 #include "node/backup_archive.h"
 #include "table/table_keys.h"
+#include "table/table_outbox.h"
 #include "table/table_store.h"
 
 namespace twinwarp {
@@ -18,6 +20,13 @@ namespace fs = std::filesystem;
 constexpr const char* kTokenRowsFile = "tokens";
 constexpr const char* kAuditDirectory = "audit";
 constexpr std::size_t kDateSize = sizeof("2026-03-02") - 1;
+constexpr Duration kAuditFileDuration = 24 * kHour;
+// In each run, chosen at random, which replaces a damaged or outdated file.
+constexpr std::size_t kVerifiedAuditDayCount = 16;
+
+// Returns the rows from `begin` on.
+using WindowReader =
+    std::function<absl::StatusOr<pb::TableWindow>(const std::string& begin)>;
 
 // Returns the times at which the days of the audit files begin.
 absl::StatusOr<std::set<Time>> list_audit_days(const fs::path& directory) {
@@ -61,19 +70,25 @@ absl::Status merge_into_file(const fs::path& path, const pb::TableRows& rows) {
   return write_backup_message(path, stored);
 }
 
+absl::StatusOr<pb::TableWindow> fetch_table_window(
+    const BodyFetcher& fetch_body, const std::string& begin) {
+  TWINWARP_ASSIGN_OR_RETURN(
+      const std::string body,
+      fetch_body("/v1/table-rows?begin=" + absl::BytesToHexString(begin)));
+  pb::TableWindow window;
+  if (!window.ParseFromString(body) || window.end() <= begin)
+    return absl::DataLossError("GET /v1/table-rows did not return rows");
+  return window;
+}
+
 // Copies the rows in [begin, end), which must be those of whole files.
-absl::Status copy_table_range(const BodyFetcher& fetch_body,
+absl::Status copy_table_range(const WindowReader& read_window,
                               const fs::path& directory, std::string begin,
                               const std::string& end) {
   fs::path path;
   pb::TableRows rows;
   while (begin < end) {
-    TWINWARP_ASSIGN_OR_RETURN(
-        const std::string body,
-        fetch_body("/v1/table-rows?begin=" + absl::BytesToHexString(begin)));
-    pb::TableWindow window;
-    if (!window.ParseFromString(body) || window.end() <= begin)
-      return absl::DataLossError("GET /v1/table-rows did not return rows");
+    TWINWARP_ASSIGN_OR_RETURN(const pb::TableWindow window, read_window(begin));
     for (const pb::TableRow& row : window.rows()) {
       if (row.key() >= end) break;
       const fs::path row_path = get_row_path(directory, row);
@@ -93,8 +108,10 @@ absl::Status copy_table_range(const BodyFetcher& fetch_body,
 absl::Status back_up_table(const BodyFetcher& fetch_body,
                            const fs::path& backup_directory,
                            Time commit_point) {
-  const absl::Status status = copy_table_range(fetch_body, backup_directory, "",
-                                               get_prefix_end(kTokenRowPrefix));
+  const WindowReader read_window =
+      std::bind_front(fetch_table_window, fetch_body);
+  const absl::Status status = copy_table_range(
+      read_window, backup_directory, "", get_prefix_end(kTokenRowPrefix));
   // The nodes of an earlier release lack the route.
   if (absl::IsNotFound(status)) return absl::OkStatus();
   TWINWARP_RETURN_IF_ERROR(status);
@@ -103,26 +120,61 @@ absl::Status back_up_table(const BodyFetcher& fetch_body,
   // Later files may be from a node whose clock was ahead.
   days.erase(days.upper_bound(commit_point), days.end());
   // An entry may get its status, or reach a quorum, after midnight.
-  const Time begin_time = days.size() < 2 ? 0 : *std::next(days.rbegin());
-  return copy_table_range(fetch_body, backup_directory,
+  for (int count = 0; count < 2 && !days.empty(); ++count)
+    days.erase(std::prev(days.end()));
+  std::vector<Time> verified_days;
+  std::ranges::sample(days, std::back_inserter(verified_days),
+                      kVerifiedAuditDayCount,
+                      std::mt19937(std::random_device()()));
+  for (const Time day : verified_days) days.erase(day);
+  Time begin_time = 0;
+  for (const Time skipped_day : days) {
+    TWINWARP_RETURN_IF_ERROR(copy_table_range(
+        read_window, backup_directory, get_first_audit_key(begin_time),
+        get_first_audit_key(skipped_day)));
+    begin_time = skipped_day + kAuditFileDuration;
+  }
+  return copy_table_range(read_window, backup_directory,
                           get_first_audit_key(begin_time), kTableEnd);
+}
+
+absl::Status copy_stored_table(Storage& storage,
+                               const fs::path& backup_directory) {
+  TableStore store(storage);
+  TWINWARP_RETURN_IF_ERROR(copy_table_range(
+      [&store](const std::string& begin) {
+        return store.read_window(begin, kTableEnd);
+      },
+      backup_directory, "", kTableEnd));
+  pb::TableWindow outbox;
+  outbox.set_end(kTableEnd);
+  for (auto& [key, row] : read_outbox_rows(storage))
+    *outbox.add_rows() = std::move(row);
+  return copy_table_range([&outbox](const std::string&) { return outbox; },
+                          backup_directory, "", kTableEnd);
+}
+
+absl::StatusOr<std::set<std::string>> list_table_files(
+    const fs::path& backup_directory) {
+  std::set<std::string> names;
+  if (fs::exists(backup_directory / kTokenRowsFile))
+    names.insert(kTokenRowsFile);
+  TWINWARP_ASSIGN_OR_RETURN(const std::set<Time> days,
+                            list_audit_days(backup_directory));
+  for (const Time day : days) names.insert(get_audit_path("", day));
+  return names;
 }
 
 absl::Status read_table_backup(
     const fs::path& backup_directory, bool is_voter,
     const std::function<absl::Status(const pb::TableRows&)>& store) {
-  std::vector<fs::path> paths;
-  if (fs::exists(backup_directory / kTokenRowsFile))
-    paths.push_back(backup_directory / kTokenRowsFile);
-  if (is_voter) {
-    TWINWARP_ASSIGN_OR_RETURN(const std::set<Time> days,
-                              list_audit_days(backup_directory));
-    for (const Time day : days)
-      paths.push_back(get_audit_path(backup_directory, day));
-  }
-  for (const fs::path& path : paths) {
+  TWINWARP_ASSIGN_OR_RETURN(const std::set<std::string> names,
+                            list_table_files(backup_directory));
+  for (const std::string& name : names) {
+    if (!is_voter && name != kTokenRowsFile) continue;
     pb::TableRows rows;
-    const absl::Status status = read_backup_message(path, rows);
+    const absl::Status status =
+        read_backup_message(backup_directory / name, rows);
     if (absl::IsDataLoss(status)) {
       return absl::DataLossError(
           fmt::format("{}; delete it to continue without its entries",

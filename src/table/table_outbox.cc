@@ -15,12 +15,20 @@ constexpr std::uint32_t kFirstFormatWithTable = 5;
 
 }  // namespace
 
-TableOutbox::TableOutbox(TwinService& twin, VoterTable& table, Storage& storage)
-    : twin_(twin), table_(table), storage_(storage) {
+RowMap read_outbox_rows(Storage& storage) {
+  RowMap rows;
   for (const std::string& key : storage.list_keys(kOutboxRowPrefix)) {
     if (const auto value = storage.read(key))
-      merge_row(parse_message<pb::TableRow>(*value), rows_);
+      merge_row(parse_message<pb::TableRow>(*value), rows);
   }
+  return rows;
+}
+
+TableOutbox::TableOutbox(TwinService& twin, VoterTable& table, Storage& storage)
+    : twin_(twin),
+      table_(table),
+      storage_(storage),
+      rows_(read_outbox_rows(storage)) {
   if (!rows_.empty())
     table.get_tasks().schedule_timer(0, [this] { send_rows(); });
 }

@@ -7,6 +7,9 @@
 
 namespace twinwarp {
 
+// Returns the rows that a TableOutbox has stored and not delivered.
+RowMap read_outbox_rows(Storage& storage);
+
 // Keeps rows on this node's disk until a quorum of the voters has them, however
 // long that takes and however often the node restarts.
 class TableOutbox {

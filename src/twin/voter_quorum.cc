@@ -32,7 +32,9 @@ void VoterQuorum::record_reply(NodeIndex voter, const absl::Status& status,
     is_decided_ = true;
     return done_(status);
   }
-  if (reply_count_ == voters_.size()) finish_without_quorum();
+  if (reply_count_ < voters_.size()) return;
+  is_decided_ = true;
+  done_(create_quorum_error());
 }
 
 bool VoterQuorum::has_quorum() const {
@@ -55,26 +57,11 @@ bool VoterQuorum::has_quorum() const {
         return true;
       }
       break;
-    case QuorumRule::kRepairedMajority:
-      break;
   }
   // Repaired voters have forgotten nothing, so their quorum intersects that of
   // each write. Of all voters, at most two have lost data.
   return repaired_count_ >= voters_.get_quorum_size() ||
          missing_voters_.empty();
-}
-
-void VoterQuorum::finish_without_quorum() {
-  is_decided_ = true;
-  if (rule_ != QuorumRule::kRepairedMajority)
-    return done_(create_quorum_error());
-  twin_.get_status([this, self = shared_from_this()](
-                       const absl::StatusOr<pb::ClusterStatus>& status) {
-    if (!status.ok()) return done_(status.status());
-    for (const NodeIndex node : status->lost_nodes())
-      missing_voters_.erase(node);
-    missing_voters_.empty() ? confirm_members() : done_(create_quorum_error());
-  });
 }
 
 void VoterQuorum::confirm_members() {

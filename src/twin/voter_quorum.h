@@ -19,10 +19,8 @@ enum class QuorumRule : std::uint8_t {
   // The same, once every call has ended.
   kLocalMajorityAfterAll,
   // For a read that observes each earlier write to a majority: a majority of
-  // repaired voters, or all voters that are not declared lost.
-  kRepairedMajority,
-  // The same, but an evicted voter counts as one of the two tolerated faults,
-  // so the read need not wait for its declaration.
+  // repaired voters, or all that take part in the epoch. An evicted voter
+  // counts as one of the two tolerated faults.
   kRepairedMajorityOrParticipants,
 };
 
@@ -41,7 +39,6 @@ class VoterQuorum : public std::enable_shared_from_this<VoterQuorum> {
 
  private:
   bool has_quorum() const;
-  void finish_without_quorum();
   void confirm_members();
   absl::Status create_quorum_error() const;
 

@@ -126,6 +126,22 @@ TEST_F(LateArchiveTest, ColdStartReadsWithoutTheVotersThatAreDeclaredLost) {
   EXPECT_THAT(read_archive(5).value(), ElementsAre(kReading));
 }
 
+TEST_F(LateArchiveTest, ColdStartReadsWithoutAVoterThatFailsDuringIt) {
+  ScriptedCluster& cluster = get_cluster();
+  ASSERT_EQ(archive_on_voters({2, 3, 4}), 1);
+  ASSERT_TRUE(set_drained(4, true).ok());
+  cluster.run_for(10 * kSecond);
+  cluster.stop_nodes(cluster.list_nodes());
+  cluster.start_nodes({0, 1, 2, 3, 4});
+  cluster.run_for(10 * kSecond);
+  cluster.stop_nodes({4});
+  cluster.start_nodes({5});
+  ASSERT_TRUE(wait_for_commit(5));
+  const auto readings = read_archive(5);
+  ASSERT_TRUE(readings.ok()) << readings.status();
+  EXPECT_THAT(*readings, ElementsAre(kReading));
+}
+
 TEST_F(LateArchiveTest, RetentionErasesEveryCopy) {
   ClusterOptions options = {.node_count = 6, .has_late_archive = true};
   options.settings.set_retention_floor(kStartTime);

@@ -281,6 +281,35 @@ def test_restore_keeps_tokens_revocations_and_the_whole_log(create_site, tmp_pat
     wait_until(lambda: site.post_readings("paint").status == 401)
 
 
+def test_offline_backup_has_tokens_revocations_and_the_log(create_site, tmp_path):
+    site = create_site(1)
+    hashes_file = site.credentials / "token-hashes.json"
+    original_hashes = hashes_file.read_bytes()
+    site.add_token("line-3", "ingest")
+    site.run_credentials("revoke-token", "--name=ingest")
+    hashes_file.write_bytes(original_hashes)
+    expected = [entry["time"] for entry in site.read_audit_log()]
+    site.cluster.kill_node(0)
+    run_twinwarp("backup", "--data-dir", site.cluster.directory, "--output", tmp_path)
+
+    def restore_node():
+        site.cluster.erase_node_disk(0)
+        return run_twinwarp(
+            *("restore", "--config", site.cluster.directory / "node-config.json"),
+            *("--node=0", "--backup", tmp_path, "--label=1"),
+        ).stderr
+
+    assert "lack" not in restore_node()
+    site.cluster.start_node(0)
+    assert [entry["time"] for entry in site.read_audit_log()] == expected
+    assert site.get_decided_status("ingest", 0) == 401
+    assert site.get_decided_status("line-3", 0) == 200
+
+    site.cluster.kill_node(0)
+    (tmp_path / "tokens").unlink()
+    assert 'has lost its file "tokens"' in restore_node()
+
+
 def test_cluster_without_tokens_has_an_audit_log(cluster):
     cluster.send_until_decided("DELETE", "/v1/sources/gateway")
     output = run_twinwarp("query", "--audit", "--url", cluster.urls[3]).stdout
