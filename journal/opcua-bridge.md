@@ -28,6 +28,8 @@ A repeated reading has the same sensor and source timestamp, and so is a duplica
 The watermark therefore lags by one publishing interval more than the newest value. The server is asked to keep the subscription, and a queue for each tag, for 10 minutes.
 A server with a shorter queue sets the overflow bit, which the bridge counts.
 
+The bugs in this design, and their fixes, are in [bugs/opcua_reconnects_and_gaps.md](bugs/opcua_reconnects_and_gaps.md).
+
 ## Evidence
 
 `test_opcua_bridge.py` runs against `node-opcua`, an independent implementation. It compares the committed readings with the values that the server has served.
@@ -38,6 +40,6 @@ A server with a shorter queue sets the overflow bit, which the bridge counts.
 
 ## Costs and open points
 
-- It overrides `ensure_publish_loop` and calls `_save_session_state`, which are not public in `asyncua`. A new version of the library needs these tests.
+- `ServerClient` uses session functions that are not public in `asyncua`. A new version of the library needs these tests.
 - A server restart loses the values that the server had queued. No client can recover them.
 - It has not run against a PLC.

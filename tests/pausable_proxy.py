@@ -4,7 +4,7 @@ import contextlib
 import socket
 import socketserver
 import threading
-from typing import Iterator
+from typing import Callable, Iterator
 from urllib.parse import urlsplit
 
 
@@ -20,6 +20,8 @@ class PausableProxy(socketserver.ThreadingTCPServer):
         self.is_open.set()
         # While set, the next bytes to the target end their connection instead.
         self.drops_next_request = threading.Event()
+        # Gets the bytes of both directions, and returns those to forward.
+        self.filter_bytes: Callable[[bytes], bytes] = lambda data: data
 
     @contextlib.contextmanager
     def hold_traffic(self) -> Iterator[None]:
@@ -37,7 +39,7 @@ class PausableProxy(socketserver.ThreadingTCPServer):
                 if is_request and self.drops_next_request.is_set():
                     self.drops_next_request.clear()
                     break
-                target.sendall(data)
+                target.sendall(self.filter_bytes(data))
         with contextlib.suppress(OSError):
             target.shutdown(socket.SHUT_RDWR)
 

@@ -7,6 +7,7 @@ import logging
 import os
 import signal
 import sys
+import threading
 from functools import partial
 from pathlib import Path
 from urllib.parse import quote
@@ -16,10 +17,17 @@ from asyncua.crypto import security_policies, uacrypto
 from cryptography import x509
 
 from twinwarp import Client, Refusal, TwinwarpError, Writer
-from twinwarp.opcua_bridge import RECOVERY_SECONDS, OpcUaBridge
+from twinwarp.opcua_bridge import OpcUaBridge
+from twinwarp.opcua_client import ServerClient
+from twinwarp.opcua_subscription import RECOVERY_SECONDS, SubscriptionSettings
 from twinwarp.opcua_tags import read_tag_map
 
 _POLICIES = ("Basic256Sha256", "Aes128Sha256RsaOaep", "Aes256Sha256RsaPss", "None")
+# A hold starts with a watermark that is at most 2 s old; this leaves a margin.
+_MAX_WATERMARK_AGE_SECONDS = 1.7
+_MAX_FLUSH_INTERVAL_SECONDS = 0.1
+# The server keeps the values that are not durable by then.
+_CLOSE_TIMEOUT_SECONDS = 5
 
 
 def parse_options() -> argparse.Namespace:
@@ -62,8 +70,8 @@ def describe_key_file(path: Path) -> uacrypto.CertProperties:
     return uacrypto.CertProperties(path, "der" if path.suffix == ".der" else "pem")
 
 
-async def create_server_client(options: argparse.Namespace) -> asyncua.Client:
-    client = asyncua.Client(options.server)
+async def create_server_client(options: argparse.Namespace) -> ServerClient:
+    client = ServerClient(options.server)
     client.name = client.description = f"twinwarp {options.source}"
     client.session_timeout = RECOVERY_SECONDS * 1000
     client.session_state_path = get_state_path(options, "opcua-session")
@@ -92,36 +100,48 @@ async def create_server_client(options: argparse.Namespace) -> asyncua.Client:
 
 def run_bridge(options: argparse.Namespace) -> None:
     def record_refusal(refusal: Refusal) -> None:
-        bridge.counts[f"refused_{refusal.code}"] += 1
-        if bridge.counts[f"refused_{refusal.code}"] == 1:
-            logging.warning("refused %s: %s", refusal.reading, refusal.message)
+        cause = f"refused {refusal.reading}: {refusal.message}"
+        bridge.record_problem(f"refused_{refusal.code}", cause)
 
     token = os.environ.get("TWINWARP_TOKEN")
     if options.token_file:
         token = options.token_file.read_text().strip()
     client = Client(options.url, token=token, ca_file=options.ca_file)
-    tags = read_tag_map(options.tag_map, {x["name"] for x in client.list_sensors()})
+    sensors = {sensor["name"]: sensor for sensor in client.list_sensors()}
+    tags = read_tag_map(options.tag_map, sensors)
     options.state_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+    # The watermark is the time of the response before the last.
+    max_keep_alive_interval = (_MAX_WATERMARK_AGE_SECONDS - options.max_disorder) / 2
     with Writer(
         client,
         options.source,
         max_disorder=options.max_disorder,
-        flush_interval=options.publishing_interval,
+        flush_interval=min(options.publishing_interval, _MAX_FLUSH_INTERVAL_SECONDS),
         on_refusal=record_refusal,
         follows_clock=False,
     ) as writer:
         bridge = OpcUaBridge(
             partial(create_server_client, options),
             tags,
+            sensors,
             writer,
-            options.publishing_interval,
-            options.sampling_interval,
-            get_state_path(options, "opcua-subscription"),
+            SubscriptionSettings(
+                options.publishing_interval,
+                options.sampling_interval,
+                max_keep_alive_interval,
+            ),
+            options.max_disorder,
+            partial(get_state_path, options),
         )
         signal.signal(signal.SIGTERM, signal.default_int_handler)
         with contextlib.suppress(KeyboardInterrupt):
             bridge.run_forever()
-    print(json.dumps(bridge.counts))
+        # A write may wait for the cluster indefinitely.
+        marking = threading.Thread(target=bridge.mark_end, daemon=True)
+        marking.start()
+        marking.join(_CLOSE_TIMEOUT_SECONDS)
+        client.timeout = _CLOSE_TIMEOUT_SECONDS
+    print(json.dumps(bridge.get_counts()))
 
 
 def main() -> None:

@@ -2,62 +2,125 @@
 
 import asyncio
 import collections
+import contextlib
+import dataclasses
 import hashlib
-import itertools
+import json
 import logging
 import time
 from pathlib import Path
-from typing import Any, Awaitable, Callable
+from typing import Any, Awaitable, Callable, Mapping, Optional, TypeVar
 
-import asyncua
 from asyncua import ua
 
 from twinwarp.errors import UnavailableError
 from twinwarp.model import convert_to_nanoseconds
-from twinwarp.opcua_tags import Tag, resolve_node
+from twinwarp.opcua_client import ServerClient
+from twinwarp.opcua_subscription import (
+    RECOVERY_SECONDS,
+    Subscription,
+    SubscriptionSettings,
+    adopt_subscription,
+    compute_next_number,
+    create_read_value_id,
+    create_subscription,
+    list_missing_numbers,
+    split_request,
+)
+from twinwarp.opcua_tags import Tag
+from twinwarp.opcua_values import ValueRecorder
+from twinwarp.worker_pool import WorkerPool
 from twinwarp.writer import Writer
 
 _LOGGER = logging.getLogger("twinwarp")
-# How long the server should keep a subscription and its values without the bridge.
-RECOVERY_SECONDS = 600
+_Result = TypeVar("_Result")
 _RESPONSE_TIMEOUT_SECONDS = 3
+# A server may need this share of a backlog's duration to encode it.
+_BACKLOG_TIMEOUT_SHARE = 0.25
 _RECONNECT_DELAY_SECONDS = 0.25
-_ROUNDS_PER_SESSION_SAVE = 60
-# Servers limit the items of one request.
-_ITEMS_PER_REQUEST = 100
-# The InfoType DataValue with the bit Overflow; OPC 10000-4, 7.39.1.
-_OVERFLOW_BITS = 0x480
+_KEEP_ALIVE_SECONDS = 2
+# Until a new hold has reached all nodes, they mark further values as bad quality.
+_HOLD_SETTLING_SECONDS = 1
+
+
+@dataclasses.dataclass
+class _Progress:
+    """Is saved before each acknowledgement."""
+
+    #: All values through this time, less the disorder, are stored. 0 if unknown.
+    complete_time: int = 0
+    #: Of the first message that is not stored. None if unknown.
+    next_number: Optional[int] = None
+    #: The sequence numbers of earlier messages that wait for the late archive.
+    unarchived_numbers: list[int] = dataclasses.field(default_factory=list)
+    #: Sensors may have bad quality although their tags will send nothing.
+    needs_current_values: bool = False
+    #: The content of the subscription's file, to which the numbers belong.
+    subscription_text: str = ""
+
+
+@dataclasses.dataclass
+class _ValueRefresh:
+    """Reads all tags, and stores their values at the time of the next response.
+
+    That waits until no earlier notification can follow, which would be overridden.
+    """
+
+    start_clock_time: float
+    is_read: bool = False
+    value_time: int = 0
 
 
 class OpcUaBridge:
     """Acknowledges a notification only once its readings are durable.
 
     So the server keeps all others, and the next connection asks for them again.
+    Where it cannot deliver them, the sensors get bad quality.
     """
 
     def __init__(
         self,
-        create_client: Callable[[], Awaitable[asyncua.Client]],
+        create_client: Callable[[], Awaitable[ServerClient]],
         tags: list[Tag],
+        sensors: Mapping[str, Mapping[str, Any]],
         writer: Writer,
-        publishing_interval: float,
-        sampling_interval: float,
-        subscription_file: Path,
+        settings: SubscriptionSettings,
+        max_disorder: float,
+        get_state_path: Callable[[str], Path],
     ) -> None:
-        self.counts: collections.Counter[str] = collections.Counter()
+        self._counts: collections.Counter[str] = collections.Counter()
         self._create_client = create_client
         self._tags = tags
         self._writer = writer
-        self._publishing_interval = publishing_interval
-        self._sampling_interval = sampling_interval
-        self._subscription_file = subscription_file
+        self._recorder = ValueRecorder(tags, sensors, writer, self.record_problem)
+        self._settings = settings
+        self._disorder_nanoseconds = round(max_disorder * 1e9)
+        self._subscription_file = get_state_path("opcua-subscription")
+        self._progress_file = get_state_path("opcua-progress")
+        self._progress = _Progress()
+        self._refresh: Optional[_ValueRefresh] = None
+        # Unlike the loop's executor, its thread does not delay the exit.
+        self._store_worker = WorkerPool(1)
         self._has_subscribed = False
-        # Of the stored messages whose acknowledgement the server may lack. Written
-        # again, values that share a timestamp would get further sequences.
-        self._stored_numbers: list[int] = []
+        # The time of the oldest reading of each of _progress.unarchived_numbers that
+        # this process has written.
+        self._unarchived_times: dict[int, int] = {}
+        # The monotonic time at which the server last had no notification left.
+        self._drain_clock_time = time.monotonic()
+
+    def get_counts(self) -> dict[str, int]:
+        return {**self._counts, "values": self._recorder.value_count}
+
+    def record_problem(self, kind: str, cause: str) -> None:
+        """Logs the first, second, fourth ... occurrence of each `kind`."""
+        self._counts[kind] += 1
+        if (count := self._counts[kind]) & (count - 1) == 0:
+            _LOGGER.warning("%s=%d: %s", kind, count, cause)
 
     def run_forever(self) -> None:
         """Raises if the server refuses the first connection or one of its tags."""
+        self._load_progress()
+        self._check_hold()
         while True:
             try:
                 # Its end cancels the tasks of the library.
@@ -65,179 +128,291 @@ class OpcUaBridge:
             except (OSError, asyncio.TimeoutError, ua.UaError) as error:
                 if isinstance(error, ua.UaError) and not self._has_subscribed:
                     raise
-                self._record_problem("reconnects", repr(error))
+                self.record_problem("reconnects", repr(error))
+            self._writer.set_complete_time(self._progress.complete_time)
             time.sleep(_RECONNECT_DELAY_SECONDS)
+
+    def mark_end(self) -> None:
+        """Once the hold has ended, the values that the server queues will be late."""
+        if self._progress.complete_time:
+            self._recorder.mark_all_gaps(self._progress.complete_time)
+
+    def _load_progress(self) -> None:
+        self._progress_file.touch()
+        # A power loss may have damaged the file.
+        with contextlib.suppress(ValueError), self._progress_file.open() as file:
+            fields, snapshot = json.loads(file.readline())
+            self._progress = _Progress(**fields)
+            self._recorder.restore_snapshot(snapshot)
+            self._drain_clock_time -= time.time() - self._progress.complete_time / 1e9
+
+    def _save_progress(self) -> None:
+        watermark = self._progress.complete_time - self._disorder_nanoseconds
+        state = [vars(self._progress), self._recorder.create_snapshot(watermark)]
+        # Replacing the file would write to the disk in every round.
+        with self._progress_file.open("r+b") as file:
+            file.write(json.dumps(state).encode() + b"\n")
+            file.truncate()
+
+    def _check_hold(self) -> None:
+        """The cluster logs bad quality for a source that does not hold."""
+        with contextlib.suppress(UnavailableError):
+            if self._writer.fetch_is_holding():
+                return
+        self._progress.needs_current_values, self._refresh = True, None
 
     async def _run_connection(self) -> None:
         client = await self._create_client()
         try:
-            await client.connect()
+            await client.open_session()
             await self._forward_notifications(client, await self._subscribe(client))
         finally:
             # This leaves the session and its subscription on the server.
             client.disconnect_socket()
 
-    async def _subscribe(self, client: asyncua.Client) -> int:
-        """Returns the ID of the earlier subscription if it exists, or of a new one."""
-        session = client.uaclient.session
-        # The library's loop would acknowledge each notification on arrival.
-        session.ensure_publish_loop = lambda: None
+    async def _subscribe(self, client: ServerClient) -> Subscription:
+        """Returns the earlier subscription if it exists, or else a new one."""
         # After a restart, the server may have given the ID to another client.
         start_time = await client.get_node(
             ua.ObjectIds.Server_ServerStatus_StartTime
         ).read_value()
-        settings = (self._tags, self._publishing_interval, self._sampling_interval)
+        event_flags = list(map(self._recorder.has_event_kind, self._tags))
+        settings = (self._tags, event_flags, self._settings[:2])
         key = hashlib.sha256(repr((start_time, settings)).encode()).hexdigest()
         self._subscription_file.touch()
-        saved_key, _, saved_id = self._subscription_file.read_text().partition(" ")
-        if saved_key == key and await _adopt_subscription(session, int(saved_id)):
-            subscription_id = int(saved_id)
-        else:
+        text = self._subscription_file.read_text()
+        saved_key, _, fields = text.partition(" ")
+        subscription = Subscription(*json.loads(fields)) if saved_key == key else None
+        if subscription is None or not await adopt_subscription(
+            client.uaclient.session, subscription.subscription_id
+        ):
             if saved_key:
-                self._record_problem("lost_subscriptions", "the subscription has ended")
-            self._stored_numbers = []
-            subscription_id = await self._create_subscription(client)
-            self._subscription_file.write_text(f"{key} {subscription_id}")
+                self.record_problem("lost_subscriptions", "the subscription has ended")
+                self._subscription_file.write_text("")
+            subscription = await self._create_subscription(client)
+            text = f"{key} {json.dumps(subscription)}"
+            self._progress = _Progress(self._progress.complete_time, 1, [], True, text)
+            self._unarchived_times = {}
+            self._recorder.expect_initial_values()
+            self._save_progress()
+            self._subscription_file.write_text(text)
+        elif self._progress.subscription_text != text:
+            self._progress = _Progress(
+                needs_current_values=True, subscription_text=text
+            )
         self._has_subscribed = True
-        return subscription_id
+        return subscription
 
-    async def _create_subscription(self, client: asyncua.Client) -> int:
-        session = client.uaclient.session
-        subscription = await session.create_subscription(
-            ua.CreateSubscriptionParameters(
-                RequestedPublishingInterval=self._publishing_interval * 1000,
-                RequestedLifetimeCount=int(
-                    RECOVERY_SECONDS / self._publishing_interval
-                ),
-                RequestedMaxKeepAliveCount=1,
-                PublishingEnabled=True,
-            ),
-            lambda _: None,
+    async def _create_subscription(self, client: ServerClient) -> Subscription:
+        subscription, refusals = await create_subscription(
+            client,
+            self._tags,
+            self._settings,
+            self._recorder.has_event_kind,
+            self.record_problem,
         )
-        namespaces = await client.get_namespace_array()
-        items = [
-            ua.MonitoredItemCreateRequest(
-                ua.ReadValueId(
-                    resolve_node(tag.node, namespaces), ua.AttributeIds.Value
-                ),
-                ua.MonitoringMode.Reporting,
-                ua.MonitoringParameters(
-                    ClientHandle=index,
-                    SamplingInterval=self._sampling_interval * 1000,
-                    QueueSize=int(RECOVERY_SECONDS / self._publishing_interval),
-                    DiscardOldest=True,
-                ),
-            )
-            for index, tag in enumerate(self._tags)
-        ]
-        results = []
-        for start in range(0, len(items), _ITEMS_PER_REQUEST):
-            results += await session.create_monitored_items(
-                ua.CreateMonitoredItemsParameters(
-                    subscription.SubscriptionId,
-                    ua.TimestampsToReturn.Both,
-                    items[start : start + _ITEMS_PER_REQUEST],
-                )
-            )
-        for tag, result in zip(self._tags, results):
-            if result.StatusCode.is_good():
-                continue
-            message = f"the server refuses tag={tag.node!r}: {result.StatusCode.name}"
+        for tag, status in refusals.items():
+            message = f"the server refuses tag={tag.node!r}: {status.name}"
             if not self._has_subscribed:
-                await session.delete_subscriptions([subscription.SubscriptionId])
+                await client.uaclient.session.delete_subscriptions(
+                    [subscription.subscription_id]
+                )
                 raise ValueError(message)
-            self._record_problem("refused_tags", message)
-            self._writer.write(tag.sensor, None)
-        return subscription.SubscriptionId
+            self.record_problem("refused_tags", message)
+
+        def store_gap() -> None:
+            if self._progress.complete_time:
+                self._recorder.mark_all_gaps(self._progress.complete_time)
+            else:
+                for tag in refusals:
+                    self._recorder.mark_gap(tag, time.time_ns())
+            self._flush_readings()
+
+        await self._run_in_worker(client, subscription, store_gap)
+        return subscription
 
     async def _forward_notifications(
-        self, client: asyncua.Client, subscription_id: int
+        self, client: ServerClient, subscription: Subscription
     ) -> None:
-        session = client.uaclient.session
-        timeout = _RESPONSE_TIMEOUT_SECONDS + 2 * self._publishing_interval
+        round_nanoseconds = subscription.get_max_round_nanoseconds()
+        stored_numbers: list[int] = []
+        # The server's time when it last had no notification left.
         drain_time = 0
-        for round_index in itertools.count():
-            if round_index % _ROUNDS_PER_SESSION_SAVE == 0:
-                # The library resumes only a session that it has saved recently.
-                client._save_session_state()
-            acknowledgements = [
-                ua.SubscriptionAcknowledgement(subscription_id, number)
-                for number in self._stored_numbers
-            ]
-            response = await asyncio.wait_for(
-                session.publish(acknowledgements), timeout
+        self._refresh = None
+        while True:
+            backlog_seconds = time.monotonic() - self._drain_clock_time
+            has_backlog = backlog_seconds * 1e9 > round_nanoseconds
+            self._writer.set_complete_time(
+                self._progress.complete_time, is_catching_up=has_backlog
+            )
+            timeout = _RESPONSE_TIMEOUT_SECONDS + 2 * subscription.keep_alive_interval
+            timeout += _BACKLOG_TIMEOUT_SHARE * min(backlog_seconds, RECOVERY_SECONDS)
+            response = await client.fetch_publish_response(
+                [
+                    ua.SubscriptionAcknowledgement(subscription.subscription_id, number)
+                    for number in stored_numbers
+                ],
+                timeout,
+            )
+            receive_clock_time = time.monotonic()
+            server_time = min(
+                convert_to_nanoseconds(response.ResponseHeader.Timestamp),
+                time.time_ns(),
             )
             result = response.Parameters
-            if result.SubscriptionId != subscription_id:
+            if result.SubscriptionId != subscription.subscription_id:
                 # That of an earlier tag map, which the resumed session still has.
-                await session.delete_subscriptions([result.SubscriptionId])
+                await client.uaclient.session.delete_subscriptions(
+                    [result.SubscriptionId]
+                )
                 continue
-            newest = result.NotificationMessage
-            received = [newest] if newest.NotificationData else []
-            known_numbers = self._stored_numbers + [x.SequenceNumber for x in received]
-            messages = [
-                await session.republish(subscription_id, number)
-                for number in sorted(result.AvailableSequenceNumbers or [])
-                if number not in known_numbers
-            ] + received
-            self.counts["republished"] += len(messages) - len(received)
-            await asyncio.to_thread(self._store_messages, messages)
-            self._stored_numbers = [message.SequenceNumber for message in messages]
-            if result.MoreNotifications:
-                continue
-            # The server may have assembled this message long before sending it, but
-            # not before it last had none left. Some servers set no PublishTime.
-            self._writer.set_complete_time(drain_time)
-            server_time = convert_to_nanoseconds(response.ResponseHeader.Timestamp)
-            drain_time = min(server_time, time.time_ns())
+            messages = await self._collect_messages(client, result, timeout)
+            last_time = max(drain_time, self._progress.complete_time) or server_time
+            stored_numbers = await self._run_in_worker(
+                client,
+                subscription,
+                lambda: self._store_messages(
+                    result,
+                    messages,
+                    subscription.queue_size,
+                    last_time + round_nanoseconds,
+                ),
+            )
+            if not result.MoreNotifications:
+                # The server may have assembled this message long before sending it, but
+                # not before it last had none left. Some servers set no PublishTime.
+                if drain_time:
+                    await self._advance_complete_time(
+                        client, subscription, drain_time, server_time
+                    )
+                drain_time, self._drain_clock_time = server_time, receive_clock_time
+            self._save_progress()
 
-    def _store_messages(self, messages: list[ua.NotificationMessage]) -> None:
+    async def _collect_messages(
+        self, client: ServerClient, result: ua.PublishResult, timeout: float
+    ) -> list[Optional[ua.NotificationMessage]]:
+        """Returns the messages that are not stored, in order, and None for a gap."""
+        newest = result.NotificationMessage
+        for notification in newest.NotificationData or ():
+            if isinstance(notification, ua.StatusChangeNotification):
+                notification.Status.check()
+        available = set(result.AvailableSequenceNumbers or ())
+        unarchived_numbers = [
+            number
+            for number in self._progress.unarchived_numbers
+            if number in available and number not in self._unarchived_times
+        ]
+        messages = []
+        for number in unarchived_numbers + list_missing_numbers(
+            self._progress.next_number, newest.SequenceNumber, available
+        ):
+            message = None
+            if number is not None:
+                self._counts["republished"] += 1
+                message = await client.fetch_message(
+                    result.SubscriptionId, number, timeout
+                )
+            messages.append(message if message and message.NotificationData else None)
+        return messages + ([newest] if newest.NotificationData else [])
+
+    def _store_messages(
+        self,
+        result: ua.PublishResult,
+        messages: list[Optional[ua.NotificationMessage]],
+        queue_size: int,
+        min_overflow_time: int,
+    ) -> list[int]:
+        """Returns the sequence numbers to acknowledge."""
+        progress = self._progress
+        numbers = set(result.AvailableSequenceNumbers or ())
         for message in messages:
-            for notification in message.NotificationData:
-                for item in getattr(notification, "MonitoredItems", ()):
-                    self._write_value(self._tags[item.ClientHandle], item.Value)
+            if message is None:
+                self.record_problem("lost_messages", "the server has dropped a message")
+                self._recorder.mark_all_gaps(progress.complete_time or time.time_ns())
+                progress.needs_current_values, self._refresh = True, None
+                continue
+            numbers.add(message.SequenceNumber)
+            oldest_time = self._recorder.write_message(
+                message, progress.complete_time, queue_size, min_overflow_time
+            )
+            if oldest_time is not None:
+                self._unarchived_times[message.SequenceNumber] = oldest_time
+        unarchived_time = self._flush_readings()
+        self._unarchived_times = {
+            number: oldest_time
+            for number, oldest_time in self._unarchived_times.items()
+            if number in numbers
+            and unarchived_time is not None
+            and oldest_time <= unarchived_time
+        }
+        progress.unarchived_numbers = list(self._unarchived_times)
+        progress.next_number = compute_next_number(
+            progress.next_number, result.NotificationMessage
+        )
+        return list(numbers - self._unarchived_times.keys())
+
+    def _flush_readings(self) -> Optional[int]:
         while True:
             try:
-                return self._writer.flush()
+                return self._writer.flush_unless_late()
             except UnavailableError as error:
                 _LOGGER.warning("waiting for the cluster: %s", error)
 
-    def _write_value(self, tag: Tag, sample: ua.DataValue) -> None:
-        status = sample.StatusCode or ua.StatusCode()
-        if status.value & _OVERFLOW_BITS == _OVERFLOW_BITS:
-            self._record_problem(
-                "overflows", f"the queue of tag={tag.node!r} overflowed"
+    async def _advance_complete_time(
+        self,
+        client: ServerClient,
+        subscription: Subscription,
+        complete_time: int,
+        server_time: int,
+    ) -> None:
+        """`server_time` is that of the last response."""
+        progress = self._progress
+        if (
+            complete_time
+            > progress.complete_time + subscription.get_max_round_nanoseconds()
+        ):
+            await self._run_in_worker(client, subscription, self._check_hold)
+        if progress.needs_current_values:
+            refresh = self._refresh = self._refresh or _ValueRefresh(time.monotonic())
+            if not refresh.is_read:
+                if time.monotonic() > refresh.start_clock_time + _HOLD_SETTLING_SECONDS:
+                    await self._read_current_values(client)
+                    refresh.is_read = True
+            elif not refresh.value_time:
+                refresh.value_time = server_time
+            elif complete_time - self._disorder_nanoseconds >= refresh.value_time:
+                await self._run_in_worker(
+                    client, subscription, lambda: self._store_current_values(refresh)
+                )
+        progress.complete_time = complete_time
+
+    async def _read_current_values(self, client: ServerClient) -> None:
+        namespaces = await client.get_namespace_array()
+        for tags in split_request(self._recorder.list_level_tags()):
+            nodes = [create_read_value_id(tag, namespaces) for tag in tags]
+            samples = await client.uaclient.session.read(
+                ua.ReadParameters(NodesToRead=nodes)
             )
-        value = sample.Value.Value if sample.Value and status.is_good() else None
-        if not isinstance(value, (bool, int, float, str, type(None))):
-            self._record_problem(
-                "unsupported_values", f"tag={tag.node!r} has a {type(value).__name__}"
-            )
-            value = None
-        # The null DateTime is in the year 1601; OPC 10000-6, 5.2.2.5.
-        instants = (sample.SourceTimestamp, sample.ServerTimestamp)
-        instant = next((x for x in instants if x and x.year > 1601), None)
-        self._writer.write(tag.sensor, value, instant)
-        self.counts["values"] += 1
+            for tag, sample in zip(tags, samples):
+                self._recorder.set_current_value(tag, sample)
 
-    def _record_problem(self, kind: str, cause: str) -> None:
-        """Logs the first, second, fourth ... occurrence of each `kind`."""
-        self.counts[kind] += 1
-        if (count := self.counts[kind]) & (count - 1) == 0:
-            _LOGGER.warning("%s=%d: %s", kind, count, cause)
+    def _store_current_values(self, refresh: _ValueRefresh) -> None:
+        self._recorder.write_current_values(refresh.value_time)
+        self._flush_readings()
+        self._progress.needs_current_values, self._refresh = False, None
 
-
-async def _adopt_subscription(session: Any, subscription_id: int) -> bool:
-    """Returns whether `session` has the subscription, or has taken it over."""
-    (status,) = await session.set_publishing_mode(
-        ua.SetPublishingModeParameters(True, [subscription_id])
-    )
-    if status.is_good():
-        return True
-    try:
-        (result,) = await session.transfer_subscriptions(
-            ua.TransferSubscriptionsParameters([subscription_id], False)
-        )
-    except ua.UaStatusCodeError:
-        return False
-    return result.StatusCode.is_good()
+    async def _run_in_worker(
+        self,
+        client: ServerClient,
+        subscription: Subscription,
+        function: Callable[[], _Result],
+    ) -> _Result:
+        """Meanwhile keeps the session and the subscription from expiring."""
+        future = asyncio.wrap_future(self._store_worker.submit_task(function))
+        while not (await asyncio.wait([future], timeout=_KEEP_ALIVE_SECONDS))[0]:
+            # The next Publish reports the error.
+            with contextlib.suppress(OSError, asyncio.TimeoutError, ua.UaError):
+                await adopt_subscription(
+                    client.uaclient.session, subscription.subscription_id
+                )
+        return future.result()

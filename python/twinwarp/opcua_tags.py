@@ -1,10 +1,15 @@
 """Reads the tag map of the OPC UA bridge."""
 
+import codecs
 import csv
+import re
 from pathlib import Path
-from typing import Collection, NamedTuple
+from typing import Collection, Iterator, NamedTuple
 
 from asyncua import ua
+
+
+_NODE_ID_PATTERN = re.compile(r"(^|[,;\t\" ])(nsu?=[^;]*;[isgb]|i|s)=")
 
 
 class Tag(NamedTuple):
@@ -13,18 +18,57 @@ class Tag(NamedTuple):
     sensor: str
 
 
+def _read_lines(path: Path) -> list[str]:
+    data = path.read_bytes()
+    is_utf16 = data.startswith((codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE))
+    try:
+        text = data.decode("utf-16" if is_utf16 else "utf-8-sig")
+    except UnicodeDecodeError:
+        text = data.decode("cp1252", errors="replace")
+    return [line + "\n" for line in re.split("\r\n|\r|\n", text)]
+
+
+def _find_header(path: Path, lines: list[str]) -> tuple[int, str]:
+    """Returns its index and delimiter. Title rows may precede it."""
+    for index, line in enumerate(lines):
+        # A NodeId has a semicolon, so only the header shows the delimiter.
+        for delimiter in ",;\t":
+            names = next(csv.reader([line], delimiter=delimiter))
+            if {"tag", "sensor"} <= {name.strip().lower() for name in names}:
+                return index, delimiter
+        if _NODE_ID_PATTERN.search(line):
+            break
+    raise ValueError(f"{path}: the header lacks `tag` or `sensor`")
+
+
+def _iterate_rows(path: Path) -> Iterator[tuple[str, list[str]]]:
+    """Yields the location and the cells of the header and of each later row."""
+    lines = _read_lines(path)
+    header_index, delimiter = _find_header(path, lines)
+    lines = lines[header_index:]
+    reader = csv.reader(lines, delimiter=delimiter, strict=True)
+    while (index := reader.line_num) < len(lines):
+        location = f"{path}, line {header_index + index + 1}"
+        try:
+            row = next(reader)
+        except csv.Error as error:
+            raise ValueError(
+                f"{location}: misplaced quotation mark: {error}"
+            ) from error
+        if any(map(_NODE_ID_PATTERN.search, lines[index + 1 : reader.line_num])):
+            raise ValueError(f"{location}: a quotation mark encloses later rows")
+        yield location, row
+
+
 def read_tag_map(path: Path, known_sensors: Collection[str]) -> list[Tag]:
     """Raises ValueError with the line of the first invalid row."""
-    lines = path.read_text(encoding="utf-8-sig").splitlines() or [""]
-    # A NodeId has a semicolon, so only the header shows the delimiter.
-    delimiter = next((x for x in ",;\t" if x in lines[0]), ",")
-    reader = csv.reader(lines, delimiter=delimiter)
-    header = [name.strip().lower() for name in next(reader, [])]
-    if not {"tag", "sensor"} <= set(header):
-        raise ValueError(f"{path}: the header {header} lacks `tag` or `sensor`")
+    rows = _iterate_rows(path)
+    _, names = next(rows)
+    header = [name.strip().lower() for name in names]
+    if header.count("tag") > 1 or header.count("sensor") > 1:
+        raise ValueError(f"{path}: the header {header} repeats `tag` or `sensor`")
     tags: dict[str, Tag] = {}
-    for row in reader:
-        location = f"{path}, line {reader.line_num}"
+    for location, row in rows:
         if any(cell.strip() for cell in row[len(header) :]):
             raise ValueError(f"{location}: more cells than columns; quote the tag")
         cells = dict(zip(header, map(str.strip, row)))

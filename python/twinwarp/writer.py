@@ -71,6 +71,15 @@ def _is_same_value(first: Value, second: Value) -> bool:
     return first != 0 or (str(first) == "-0.0") == (str(second) == "-0.0")
 
 
+def compute_next_sequence(
+    last: Optional[Reading], time: Optional[int], value: Value
+) -> int:
+    """Returns the default sequence of the reading that follows a sensor's `last`."""
+    if last is None or last.time != time:
+        return 0
+    return last.sequence + (not _is_same_value(last.value, value))
+
+
 class Writer:
     """Sends the readings of one source from a background thread. Thread-safe.
 
@@ -138,6 +147,10 @@ class Writer:
         self._decided_count = 0
         # The decided readings after that prefix, which an unarchived one ends.
         self._later_decided_count = 0
+        # The readings that are decided or wait for the archive, and the newest time
+        # among the latter.
+        self._answered_count = 0
+        self._newest_unarchived_time: Optional[int] = None
         # The decided readings for whose refusals on_refusal has returned.
         self._reported_count = 0
         self._flushed_count = 0
@@ -151,6 +164,7 @@ class Writer:
         self._is_holding = max_disorder is not None
         # 0 until it is known; the writer then sends no watermark.
         self._complete_time = sys.maxsize if follows_clock else 0
+        self._is_catching_up = False
 
         watermark = self._advance_watermark(min(time_ns(), self._complete_time))
         self._sender = HedgedSender(client.transport, _PARALLEL_REQUEST_COUNT)
@@ -195,7 +209,9 @@ class Writer:
                 self._last_default_time = time
             time, value = convert_to_nanoseconds(time), convert_value(value)
             if sequence is None:
-                sequence = self._get_next_sequence(sensor, time, value)
+                sequence = compute_next_sequence(
+                    self._last_readings.get(sensor), time, value
+                )
             reading = Reading(sensor, time, value, operator.index(sequence))
             self._buffer.append(_create_entry(reading))
             self._last_readings[sensor] = reading
@@ -205,10 +221,35 @@ class Writer:
                 self._wait_until_decided(None, self._may_resume_writing)
         return reading
 
-    def set_complete_time(self, instant: Instant) -> None:
-        """States that later writes are at most `max_disorder` older than `instant`."""
+    def set_complete_time(
+        self, instant: Instant, *, is_catching_up: bool = False
+    ) -> None:
+        """States that later writes are at most `max_disorder` older than `instant`.
+
+        `is_catching_up` keeps the hold during a backlog that is not in time order:
+        the watermark then advances by at least 1 ns in each round.
+        """
         with self._condition:
             self._complete_time = convert_to_nanoseconds(instant)
+            self._is_catching_up = is_catching_up
+
+    def fetch_is_holding(self) -> bool:
+        """Returns whether the cluster lists this source as holding the commit point."""
+        sources = self._client.get_status()["sources"]
+        return any(x["name"] == self._source and x["holding"] for x in sources)
+
+    def flush_unless_late(self) -> Optional[int]:
+        """Like flush, but waits for no late reading, and raises no RefusedError.
+
+        Returns the newest time of those that are not in the late archive yet.
+        """
+        with self._condition:
+            count = self._written_count
+            self._wait_until_decided(
+                self._client.timeout, lambda: self._answered_count >= count
+            )
+            self._backlogs.record_flush()
+            return self._newest_unarchived_time
 
     def flush(self) -> None:
         """Returns once every reading written so far is durable.
@@ -246,12 +287,6 @@ class Writer:
             self._client.close_source(self._source)
             self._is_holding = False
         self.flush()
-
-    def _get_next_sequence(self, sensor: str, time: int, value: Value) -> int:
-        last = self._last_readings.get(sensor)
-        if last is None or last.time != time:
-            return 0
-        return last.sequence + (not _is_same_value(last.value, value))
 
     def _is_from_stepped_clock(self, earlier_time: int, now: int) -> bool:
         # If `now` is already committed, it is the wrong one of the two.
@@ -340,6 +375,8 @@ class Writer:
             self._sent_count = self._written_count
             now = time_ns()
             time_limit = min(self._backlogs.limit_time(now), self._complete_time)
+            if self._is_catching_up and self._watermark:
+                self._watermark += 1
         if self._is_from_stepped_clock(self._watermark, now):
             self._watermark = self._decided_watermark = self._commit_point
         # After a stall the caller may still have a backlog, older than the clock.
@@ -356,6 +393,10 @@ class Writer:
                 self._decided_count = self._sent_count
             self._later_decided_count = (
                 self._sent_count - self._decided_count - len(self._unarchived_entries)
+            )
+            self._answered_count = self._sent_count
+            self._newest_unarchived_time = max(
+                (entry.reading.time for entry in self._unarchived_entries), default=None
             )
             self._condition.notify_all()
         if refusals or self._decided_count > previous_count:

@@ -61,9 +61,14 @@ bool HoldLease::update_lease(const Observation& observation, Duration max_hold,
   const bool has_advanced = std::exchange(has_advanced_, false);
   if (observation.is_too_far_ahead || (!is_current && !has_advanced))
     return unblocked_duration_ <= max_hold;
-  if (std::exchange(has_backlog_, false) || is_current) refill_wait_credit();
+  const bool has_backlog = std::exchange(has_backlog_, false);
+  if (has_backlog || is_current) refill_wait_credit();
 
-  const bool is_within_limit = own_lag_ <= kCurrentSourceLag + max_hold;
+  // A backlog that is not in time order reduces the lag only at its end. If the
+  // cluster has caused it, it may take as long as the source has waited.
+  const bool is_within_limit =
+      own_lag_ <=
+      kCurrentSourceLag + max_hold + (has_backlog ? *cluster_induced_lag_ : 0);
   if (is_within_limit ||
       (catch_up_lag_ && own_lag_ <= *catch_up_lag_ - kMinLagDecrease)) {
     is_renewed_by_interruption_ = false;

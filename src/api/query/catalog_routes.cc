@@ -77,6 +77,10 @@ void append_sensor(const plant::PlantDefinition& plant,
     text += R"(,"unit":)";
     append_json_string(text, unit_plant.sensors[index].unit);
   }
+  if (sensor.mode != plant::SignalMode::kAutomatic) {
+    text += sensor.mode == plant::SignalMode::kLevel ? R"(,"mode":"level")"
+                                                     : R"(,"mode":"event")";
+  }
   if (sensor.min) text += fmt::format(R"(,"min":{})", *sensor.min);
   if (sensor.max) text += fmt::format(R"(,"max":{})", *sensor.max);
   const auto former_names = plant.sensor_history.list_former_names(index);

@@ -138,6 +138,32 @@ TEST_F(HoldFaultTest, SlowRequestsExcuseAGrowingLagOnlyWithABacklog) {
   }
 }
 
+TEST_F(HoldFaultTest, AnUnorderedBacklogMayTakeAsLongAsTheClusterWasDown) {
+  ScriptedCluster& cluster = start_cluster();
+  Time watermark = send_heartbeat();
+  cluster.run_for(kSecond);
+  cluster.stop_nodes(cluster.list_nodes());
+  cluster.run_for(30 * kSecond);
+  cluster.start_nodes(cluster.list_nodes());
+  cluster.run_for(3 * kSecond);
+  const auto send_backlog = [&](Duration duration) {
+    for (const Time end = cluster.get_time() + duration;
+         cluster.get_time() < end;) {
+      ++watermark;
+      ASSERT_TRUE(write_batch(2, {.source = "gateway",
+                                  .watermark = watermark,
+                                  .readings = {{watermark + 5 * kSecond, 3}}})
+                      .ok());
+      cluster.run_for(500 * kMillisecond);
+    }
+  };
+
+  send_backlog(30 * kSecond);
+  EXPECT_EQ(read_source_state(), "behind");
+  send_backlog(30 * kSecond);
+  EXPECT_EQ(read_source_state(), "expired");
+}
+
 TEST_F(HoldFaultTest, AHoldExpiresDespiteFrequentChangesOfTheCoordinator) {
   for (const bool is_silent : {false, true}) {
     ScriptedCluster& cluster = start_cluster();

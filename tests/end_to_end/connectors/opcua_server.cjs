@@ -2,6 +2,8 @@
 // Serves the tags ns=1;s=tag0... Every 100 ms they all get the same new value,
 // which is also their source timestamp in ms, and which it prints. The tag `pulse`
 // then gets 1 and 0 with that one timestamp, and `untimed` has a null timestamp.
+// Each line [NAME, VALUE, TIME] of stdin sets `fault`, `counter`, `done` or `verdict`.
+// The file `sessions` gets a byte for each session that is created.
 const opcua = require("node-opcua");
 
 const [directory, port, tagCount] = process.argv.slice(2);
@@ -22,24 +24,38 @@ async function runServer() {
     serverInfo: { applicationUri: "urn:test:server" },
     serverCertificateManager: createManager("applications"),
     userCertificateManager: createManager("users"),
-    securityModes: [opcua.MessageSecurityMode.SignAndEncrypt],
-    securityPolicies: [opcua.SecurityPolicy.Basic256Sha256],
+    securityModes: [opcua.MessageSecurityMode.SignAndEncrypt, opcua.MessageSecurityMode.None],
+    securityPolicies: [opcua.SecurityPolicy.Basic256Sha256, opcua.SecurityPolicy.None],
     userManager: { isValidUser: (user, password) => user === "twin" && password === "secret" },
   });
   await server.initialize();
   const namespace = server.engine.addressSpace.getOwnNamespace();
-  const addTag = (name) =>
+  const addTag = (name, dataType = "Double") =>
     namespace.addVariable({
       nodeId: `s=${name}`,
       browseName: name,
-      dataType: "Double",
+      dataType,
       minimumSamplingInterval: 0,
     });
   const tags = Array.from({ length: Number(tagCount) }, (_, index) => addTag(`tag${index}`));
   const pulse = addTag("pulse");
   const untimed = addTag("untimed");
   const setValue = (tag, value, time) =>
-    tag.setValueFromSource({ dataType: "Double", value }, opcua.StatusCodes.Good, new Date(time));
+    tag.setValueFromSource(
+      { dataType: typeof value === "string" ? "String" : "Double", value },
+      opcua.StatusCodes.Good,
+      new Date(time),
+    );
+  const inputs = { verdict: addTag("verdict", "String") };
+  setValue(inputs.verdict, "scrap", Date.now());
+  for (const name of ["fault", "counter", "done"]) setValue((inputs[name] = addTag(name)), 0, Date.now());
+  require("readline")
+    .createInterface({ input: process.stdin })
+    .on("line", (line) => {
+      const [name, value, time] = JSON.parse(line);
+      setValue(inputs[name], value, time || Date.now());
+    });
+  server.on("create_session", () => require("fs").appendFileSync(`${directory}/sessions`, "."));
   const broken = addTag("broken");
   await server.start();
   broken.setValueFromSource({ dataType: "Double", value: 1 }, opcua.StatusCodes.BadSensorFailure);

@@ -1,4 +1,4 @@
-"""The OPC UA bridge, against a node-opcua server that requires encryption."""
+"""The OPC UA bridge, against a node-opcua server."""
 
 import contextlib
 import json
@@ -18,6 +18,8 @@ from pausable_proxy import start_proxy
 
 PEERS = REPOSITORY / "build-opcua"
 MILLISECOND = 10**6
+SENSOR_KINDS = {"fault": "fault", "counter": "counter", "verdict": "verdict"}
+SENSOR_KINDS |= {"done": "cycle_complete"}
 pytestmark = pytest.mark.skipif(
     not (PEERS / "installed").exists(), reason="run tools/install-opcua-peers"
 )
@@ -42,18 +44,40 @@ def create_certificate(directory, name):
 class Site:
     """A server with `tag_count` tags, a cluster with their sensors, and bridges."""
 
-    def __init__(self, start_cluster, directory, cleanup, tag_count, other_tags):
+    def __init__(
+        self, start_cluster, directory, cleanup, tag_count, other_tags, max_hold
+    ):
         self.directory, self.cleanup, self.tag_count = directory, cleanup, tag_count
         names = ["broken", *other_tags, *(f"tag{index}" for index in range(tag_count))]
         plant = {
             "format": 1,
             "objects": [
-                {"name": "in", "type": "source", "interval": "1m", "next": ["out"]},
+                {"name": "in", "type": "source", "interval": "1m", "next": ["weld"]},
+                {
+                    "name": "weld",
+                    "type": "station",
+                    "cycle_time": "1s",
+                    "next": ["check"],
+                },
+                {
+                    "name": "check",
+                    "type": "inspection",
+                    "cycle_time": "1s",
+                    "next": ["out"],
+                },
                 {"name": "out", "type": "sink"},
             ],
-            "sensors": [{"name": x, "object": "in", "kind": "analog"} for x in names],
+            "sensors": [
+                {"name": x, "kind": SENSOR_KINDS.get(x, "analog")}
+                | {
+                    "object": {"fault": "weld", "counter": "weld"}.get(
+                        x, "check" if x in SENSOR_KINDS else "in"
+                    )
+                }
+                for x in names
+            ],
         }
-        self.cluster = start_cluster("--max-hold", "2m", plant=plant, node_count=1)
+        self.cluster = start_cluster("--max-hold", max_hold, plant=plant, node_count=1)
         self.tag_map = directory / "tags.csv"
         rows = "".join(f'"ns=1;s={name}";{name}\r\n' for name in names)
         self.tag_map.write_text(f"\ufeffTag;Sensor\r\n{rows}")
@@ -77,19 +101,36 @@ class Site:
             self.server = self.start_process(
                 ["node", script, self.directory, self.port, self.tag_count],
                 {"NODE_PATH": str(PEERS / "node_modules")},
+                stdin=subprocess.PIPE,
                 stdout=output,
+                text=True,
             )
         wait_until(self.list_served_times)
+
+    def set_tag(self, name, value, source_time=0):
+        """Returns once the server has had time to sample. 0 is the server's time."""
+        line = json.dumps([name, value, source_time // MILLISECOND])
+        print(line, file=self.server.stdin, flush=True)
+        self.wait_for_served_values(2)
+
+    def wait_for_served_values(self, count):
+        served_count = len(self.list_served_times())
+        wait_until(lambda: len(self.list_served_times()) >= served_count + count)
+
+    def list_values(self, sensor, start):
+        with twinwarp.Client(self.cluster.url) as client:
+            end = max(client.get_commit_point(), start)
+            return [x.value for x in client.iterate_readings(start, end, sensor=sensor)]
 
     def list_served_times(self):
         lines = (self.directory / "values").read_text().split("\n")[:-1]
         return [int(line) * MILLISECOND for line in lines if line.isdecimal()]
 
-    def start_bridge(self, *options, password="secret"):
+    def start_bridge(self, *options, password="secret", user="twin"):
         return self.start_process(
             [
                 *(PEERS / "python/bin/python", "-m", "twinwarp.opcua"),
-                *("--url", self.cluster.url, "--source", "plc", "--user", "twin"),
+                *("--url", self.cluster.url, "--source", "plc", "--user", user),
                 *("--server", f"opc.tcp://127.0.0.1:{self.port}", "--max-disorder=1"),
                 *("--tag-map", self.tag_map, "--state-directory", "state"),
                 *("--certificate", "bridge.pem", "--private-key", "bridge.key"),
@@ -131,8 +172,8 @@ class Site:
 @pytest.fixture
 def create_site(start_cluster, tmp_path):
     with contextlib.ExitStack() as cleanup:
-        yield lambda tag_count, *other_tags: Site(
-            start_cluster, tmp_path, cleanup, tag_count, other_tags
+        yield lambda tag_count, *other_tags, max_hold="2m": Site(
+            start_cluster, tmp_path, cleanup, tag_count, other_tags, max_hold
         )
 
 
@@ -165,6 +206,8 @@ def test_no_value_is_lost_while_each_side_is_killed(create_site):
     counts = json.loads(bridge.communicate()[0])
     assert counts["lost_subscriptions"] == 1 and counts["republished"] > 0
     assert not list_holding_sources(site.cluster)
+    site.cluster.wait_for_commit(time.time_ns())
+    assert site.list_values("tag0", start)[-1] is None
 
 
 def test_lost_acknowledgement_repeats_no_value(create_site):
@@ -183,6 +226,107 @@ def test_lost_acknowledgement_repeats_no_value(create_site):
     pulses = [(x.time, x.value) for x in readings if x.sensor == "pulse"]
     assert pulses and len(set(pulses)) == len(pulses)
     assert any(x.sensor == "untimed" and x.value for x in readings)
+
+
+@pytest.mark.parametrize("user, policy", [("", "Basic256Sha256"), ("twin", "None")])
+def test_reconnects_resume_one_session_with_an_encrypted_password(
+    create_site, user, policy
+):
+    site = create_site(1, "verdict")
+    traffic = []
+
+    def record_and_garble(data):
+        traffic.append(data)
+        return data.replace(b"garbled", b"garbl\xe9d")
+
+    with start_proxy(f"opc.tcp://127.0.0.1:{site.port}") as proxy:
+        proxy.filter_bytes = record_and_garble
+        url = proxy.url.replace("http", "opc.tcp")
+        options = ("--server", url, "--security-policy", policy)
+        site.start_bridge(*options, "--publishing-interval=1", user=user)
+        start = site.wait_for_delivery()
+        for _ in range(2):
+            proxy.drops_next_request.set()
+            wait_until(lambda: not proxy.drops_next_request.is_set())
+            site.wait_for_delivery()
+        if policy == "None":
+            # That string is not UTF-8.
+            site.set_tag("verdict", "garbled")
+            assert wait_until(lambda: site.list_values("verdict", start)) == [None]
+        site.check_readings(start)
+    assert (site.directory / "sessions").read_text() == "."
+    assert b"secret" not in b"".join(traffic)
+
+
+def test_events_count_once_and_gaps_have_bad_quality(create_site):
+    site = create_site(1, "verdict", "done", "fault")
+    bridge = site.start_bridge()
+    start = site.wait_for_delivery()
+    for _ in range(2):
+        site.set_tag("verdict", "scrap")
+
+    # The two values have one timestamp, which is not committed before both arrive.
+    pulse_time = (time.time_ns() // MILLISECOND + 6000) * MILLISECOND
+    site.set_tag("done", 1, pulse_time)
+    progress_file = site.directory / "state/plc.opcua-progress"
+    wait_until(lambda: f'["done", {pulse_time}' in progress_file.read_text())
+    bridge.kill()
+    bridge.wait()
+    site.set_tag("done", 0, pulse_time)
+    bridge = site.start_bridge()
+    site.cluster.wait_for_commit(pulse_time)
+    assert site.list_values("done", start) == [1, 0]
+    assert site.list_values("verdict", start) == ["scrap"] * 2
+
+    # The server's initial verdict has a new timestamp.
+    gap_start = site.cluster.get_commit_point()
+    site.server.kill()
+    site.server.wait()
+    site.start_server()
+    site.wait_for_delivery()
+    assert site.list_values("verdict", gap_start) == [None]
+    assert None in site.list_values("tag0", gap_start)
+
+    # The bridge then lacks a message that the server no longer has.
+    bridge.kill()
+    bridge.wait()
+    gap_start = site.cluster.get_commit_point()
+    state = json.loads(progress_file.read_text().partition("\n")[0])
+    state[0]["next_number"] = 1
+    progress_file.write_text(json.dumps(state))
+    site.start_bridge()
+    wait_until(lambda: site.list_values("fault", gap_start)[-2:] == [None, 0])
+    site.check_readings(site.wait_for_delivery())
+
+
+def test_unchanged_tags_are_observed_after_a_lost_hold(create_site):
+    site = create_site(1, "fault", "counter", max_hold="1s")
+    start = site.cluster.get_commit_point()
+
+    def has_values(expected):
+        values = [site.list_values(x, start)[-1:] for x in ("fault", "counter")]
+        return values == [[expected]] * 2
+
+    with start_proxy(f"opc.tcp://127.0.0.1:{site.port}") as proxy:
+        bridge = site.start_bridge("--server", proxy.url.replace("http", "opc.tcp"))
+        wait_until(lambda: has_values(0))
+        with proxy.hold_traffic():
+            wait_until(lambda: has_values(None))
+        wait_until(lambda: has_values(0))
+
+        site.cluster.kill_node(0)
+        site.wait_for_served_values(5)
+        bridge.send_signal(signal.SIGTERM)
+        assert "undecided" in bridge.communicate(timeout=60)[1]
+
+
+def test_units():
+    """They need asyncua, which the interpreter of pytest lacks."""
+    subprocess.run(
+        [PEERS / "python/bin/python", Path(__file__).with_name("opcua_unit_tests.py")],
+        env=os.environ | {"PYTHONPATH": str(REPOSITORY / "python")},
+        check=True,
+    )
 
 
 @pytest.mark.idle_cores

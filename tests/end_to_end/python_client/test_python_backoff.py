@@ -6,6 +6,7 @@ import time
 from http.server import BaseHTTPRequestHandler, HTTPServer
 
 import twinwarp
+from local_cluster import wait_until
 
 READING_COUNT = 40000
 
@@ -68,3 +69,41 @@ def test_sends_a_backlog_oldest_first_and_waits_for_retry_after():
             assert body["watermark"] < min(pending_times)
             partial_count += 1
     assert not pending_times and partial_count >= 2
+
+
+class FullArchiveNode(OverloadedNode):
+    """Refuses the readings at time 5 as late, and archives none while `is_full`."""
+
+    def do_POST(self):
+        body = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
+        self.server.watermarks.append(body["watermark"])
+        refused = [
+            {"index": index, "code": "too_late", "message": ""}
+            | {"archived": not self.server.is_full}
+            for index, reading in enumerate(body["readings"])
+            if reading["time"] == 5
+        ]
+        count = len(body["readings"]) - len(refused)
+        self.send_json(200, {"accepted": count, "duplicates": 0, "refused": refused})
+
+
+def test_gateway_continues_beside_a_late_reading_and_keeps_its_hold():
+    with HTTPServer(("127.0.0.1", 0), FullArchiveNode) as server:
+        server.url = f"http://127.0.0.1:{server.server_port}"
+        server.is_full, server.watermarks = True, []
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        with twinwarp.Writer(
+            twinwarp.Client(server.url),
+            "plc",
+            max_disorder=0,
+            follows_clock=False,
+            on_refusal=print,
+        ) as writer:
+            for reading_time in (5, 2000):
+                writer.write("s", 1, reading_time)
+                assert writer.flush_unless_late() == 5
+            server.is_full = False
+            writer.set_complete_time(1000, is_catching_up=True)
+            wait_until(lambda: 1002 in server.watermarks)
+            wait_until(lambda: writer.flush_unless_late() is None)
+        server.shutdown()

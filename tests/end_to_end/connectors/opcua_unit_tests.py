@@ -1,0 +1,134 @@
+"""Unit tests of the OPC UA bridge, which test_opcua_bridge.py runs."""
+
+import asyncio
+import tempfile
+import time
+import unittest
+from datetime import datetime, timezone
+from pathlib import Path
+from unittest import mock
+
+from asyncua import ua
+
+from twinwarp.model import Reading
+from twinwarp.opcua_bridge import OpcUaBridge
+from twinwarp.opcua_client import ServerClient
+from twinwarp.opcua_subscription import SubscriptionSettings, list_missing_numbers
+from twinwarp.opcua_tags import Tag, read_tag_map
+
+SECOND = 10**9
+
+
+def create_result(number: int, *seconds: int, status: int = 0) -> ua.PublishResult:
+    """Each value of its only tag equals its timestamp."""
+    items = []
+    for second in seconds:
+        instant = datetime.fromtimestamp(second, timezone.utc)
+        sample = ua.DataValue(ua.Variant(second), ua.StatusCode(status), instant)
+        items.append(ua.MonitoredItemNotification(0, sample))
+    message = ua.NotificationMessage(number)
+    message.NotificationData = [ua.DataChangeNotification(items)]
+    return ua.PublishResult(1, list(range(1, number + 1)), False, message)
+
+
+class BridgeTest(unittest.TestCase):
+    def setUp(self) -> None:
+        self.writer = mock.Mock()
+        self.writer.write = mock.Mock(
+            side_effect=lambda sensor, value, time, sequence: Reading(
+                sensor, time, value, sequence
+            )
+        )
+        self.writer.flush_unless_late.return_value = None
+        self.bridge = OpcUaBridge(
+            mock.Mock(),
+            [Tag("i=1", "s")],
+            {"s": {"kind": "analog"}},
+            self.writer,
+            SubscriptionSettings(0.1, 0, 1),
+            0.25,
+            Path,
+        )
+
+    def store_result(self, result: ua.PublishResult, queue_size: int = 9) -> list[int]:
+        """Values after 10 s follow a delay."""
+        messages = [result.NotificationMessage]
+        return self.bridge._store_messages(result, messages, queue_size, 10 * SECOND)
+
+    def test_overflow_is_bad_quality_from_the_previous_value_on(self) -> None:
+        self.store_result(create_result(1, 1), queue_size=1)
+        self.store_result(create_result(2, 5, status=0x480))
+        self.store_result(create_result(3, 20), queue_size=1)
+        self.store_result(create_result(4, 30), queue_size=2)
+        self.assertEqual(
+            [call.args[1:3] for call in self.writer.write.call_args_list],
+            [(1, SECOND), (None, SECOND + 1), (5, 5 * SECOND), (None, 5 * SECOND + 1)]
+            + [(20, 20 * SECOND), (30, 30 * SECOND)],
+        )
+        self.assertEqual(self.bridge.get_counts()["overflows"], 2)
+
+    def test_only_a_message_that_waits_for_the_archive_is_unacknowledged(self) -> None:
+        self.writer.flush_unless_late.return_value = SECOND
+        self.assertEqual(self.store_result(create_result(1, 1, 2)), [])
+        self.assertEqual(self.store_result(create_result(2, 3)), [2])
+        self.writer.flush_unless_late.return_value = None
+        self.assertIn(1, self.store_result(create_result(3, 4)))
+
+
+class SequenceNumberTest(unittest.TestCase):
+    def test_lists_messages_and_gaps(self) -> None:
+        last = 2**32 - 1
+        for next_number, newest_number, available_numbers, expected in (
+            (5, 5, {4, 5}, []),
+            (5, 8, {4, 5, 6, 7, 8}, [5, 6, 7]),
+            (5, 9, {6, 8}, [None, 6, None, 8]),
+            (5, 7, {5}, [5, None]),
+            (5, 4, {4}, []),
+            (last, 2, {1, last}, [last, 1]),
+            (None, 9, {7, 8, 9}, [7, 8]),
+            (None, 9, {9}, []),
+        ):
+            numbers = list_missing_numbers(
+                next_number, newest_number, available_numbers
+            )
+            self.assertEqual(numbers, expected)
+
+
+class ClientTest(unittest.IsolatedAsyncioTestCase):
+    async def test_only_silence_times_out(self) -> None:
+        client = ServerClient("opc.tcp://127.0.0.1")
+
+        async def receive_slowly() -> str:
+            for _ in range(6):
+                client._receive_time = time.monotonic() + 60
+                await asyncio.sleep(0.1)
+            return "message"
+
+        self.assertEqual(
+            await client._wait_while_receiving(receive_slowly(), 0), "message"
+        )
+        with self.assertRaises(TimeoutError):
+            await client._wait_while_receiving(asyncio.Event().wait(), 0)
+
+
+class TagMapTest(unittest.TestCase):
+    def read_sensors(self, text: str, encoding: str = "utf-8") -> list[str]:
+        with tempfile.NamedTemporaryFile() as file:
+            Path(file.name).write_text(text, encoding)
+            return [tag.sensor for tag in read_tag_map(Path(file.name), {"a", "b"})]
+
+    def test_quotation_marks_hide_no_row(self) -> None:
+        for first, second in (('"gun 1', "bit"), ('"', '"'), ('"gun" 1', "bit")):
+            with self.assertRaisesRegex(ValueError, "line 2: .*quotation mark"):
+                self.read_sensors(
+                    f"tag,sensor,note\ni=1,a,{first}\nns=2;s=B,b,{second}"
+                )
+
+    def test_reads_the_exports_of_a_spreadsheet(self) -> None:
+        text = 'sep=;\nTags\n\nTag;Sensor;Note\ni=1;a;"Gr\xf6\xdfe\nin mm"\ni=2;b;3"\n'
+        for encoding in ("utf-8-sig", "utf-16", "cp1252"):
+            self.assertEqual(self.read_sensors(text, encoding), ["a", "b"])
+
+
+if __name__ == "__main__":
+    unittest.main()
