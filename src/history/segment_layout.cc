@@ -5,8 +5,7 @@
 namespace twinwarp {
 
 Time SegmentLayout::get_begin_time(SegmentId id) const {
-  const VersionIndex version = get_version(id);
-  const SegmentIndex first_index = get_first_index(id.lp, version);
+  const auto [version, first_index] = find_version_start(id);
   if (id.index == first_index) return versions_[version].begin_time;
   const SegmentIndex regular_index =
       id.index - get_index_offset(id.lp, version, first_index);
@@ -15,9 +14,19 @@ Time SegmentLayout::get_begin_time(SegmentId id) const {
 }
 
 VersionIndex SegmentLayout::get_version(SegmentId id) const {
-  VersionIndex version = versions_.size() - 1;
-  while (id.index < get_first_index(id.lp, version)) --version;
-  return version;
+  return find_version_start(id).first;
+}
+
+std::pair<VersionIndex, SegmentIndex> SegmentLayout::find_version_start(
+    SegmentId id) const {
+  VersionIndex version = 0;
+  SegmentIndex first_index = 0;
+  for (; version + 1 < versions_.size(); ++version) {
+    const SegmentIndex end_index = get_end_index(id.lp, version, first_index);
+    if (id.index < end_index) break;
+    first_index = end_index;
+  }
+  return {version, first_index};
 }
 
 SegmentId SegmentLayout::find_segment(LpIndex lp, Time time) const {
@@ -50,14 +59,18 @@ SegmentIndex SegmentLayout::get_first_index(LpIndex lp,
                                             VersionIndex version) const {
   TWINWARP_CHECK(version < versions_.size());
   SegmentIndex index = 0;
-  for (VersionIndex earlier = 0; earlier < version; ++earlier) {
-    const Time time = versions_[earlier + 1].begin_time;
-    if (earlier > 0 && time == versions_[earlier].begin_time) continue;
-    index = std::max(index, find_regular_index(lp, earlier, time) +
-                                get_index_offset(lp, earlier, index)) +
-            1;
-  }
+  for (VersionIndex earlier = 0; earlier < version; ++earlier)
+    index = get_end_index(lp, earlier, index);
   return index;
+}
+
+SegmentIndex SegmentLayout::get_end_index(LpIndex lp, VersionIndex version,
+                                          SegmentIndex first_index) const {
+  const Time time = versions_[version + 1].begin_time;
+  if (version > 0 && time == versions_[version].begin_time) return first_index;
+  return std::max(first_index, find_regular_index(lp, version, time) +
+                                   get_index_offset(lp, version, first_index)) +
+         1;
 }
 
 SegmentIndex SegmentLayout::find_index(LpIndex lp, VersionIndex version,

@@ -68,6 +68,11 @@ class SegmentLayout {
   // Less than duration_ before the start time.
   Time get_origin(LpIndex lp, VersionIndex version) const;
   SegmentIndex get_first_index(LpIndex lp, VersionIndex version) const;
+  // Returns the first index of the next version, given that of `version`.
+  SegmentIndex get_end_index(LpIndex lp, VersionIndex version,
+                             SegmentIndex first_index) const;
+  // Returns the version of `id`, and its first index.
+  std::pair<VersionIndex, SegmentIndex> find_version_start(SegmentId id) const;
   // Ignores the switches that follow `version`.
   SegmentIndex find_index(LpIndex lp, VersionIndex version, Time time) const;
   // What `version`, whose first segment has `first_index`, adds to the result
