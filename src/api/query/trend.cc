@@ -27,7 +27,7 @@ absl::StatusOr<Trend> Trend::create_trend(Interval interval, Duration step) {
 void Trend::set_last_readings(Time time, std::span<const Reading> readings) {
   for (const Reading& reading : readings) {
     if (reading.value.get_type() != Value::Type::kBadQuality) {
-      last_good_time_ = reading.time;
+      last_good_time_ = reading.get_original_time();
       continue;
     }
     if (reading.is_outdated_by(last_good_time_)) continue;
@@ -46,7 +46,7 @@ void Trend::add_reading(const Reading& reading) {
   }
   if (std::exchange(is_unobserved_, false))
     unobserved_.back().to = reading.time;
-  last_good_time_ = reading.time;
+  last_good_time_ = reading.get_original_time();
   Point& point = points_.at((reading.time - 1 - interval_.from) / step_);
   ++point.count;
   point.last = reading.value;

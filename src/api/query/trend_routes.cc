@@ -40,8 +40,12 @@ struct TrendReader : std::enable_shared_from_this<TrendReader> {
   void start_reading(const std::string& name, Quota::Reservation granted) {
     reservation = std::move(granted);
     const auto plant = context.get_plant();
-    const auto sensor =
-        plant::find_sensor(*plant, name, plant->find_revision(start_time));
+    // The sensor may get that name within the interval.
+    const std::optional<SensorIndex> sensor =
+        selection.filter.sensor != ReadingFilter::kAny
+            ? selection.filter.sensor
+            : plant::find_sensor(*plant, name,
+                                 plant->find_revision(start_time));
     if (!sensor) return read_next_window();
     context.service.query_history(
         {kLastReadingsFunction,
