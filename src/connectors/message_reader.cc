@@ -134,6 +134,9 @@ absl::Status MessageReader::save_state(std::optional<Time> watermark,
   const bool has_caller_changes = state.ByteSizeLong() > 0;
   needs_durable_save_ |= !state.unarchived_readings().empty();
   decoder_.export_state(is_snapshot, state);
+  // A will names the last reading of its device, and is void after a later one.
+  needs_durable_save_ |=
+      !options_.will_filters.empty() && !state.sensors().empty();
   arrivals_.export_state(is_snapshot, state);
   if (!watermark) watermark = saved_watermark_;
   if (is_snapshot) {

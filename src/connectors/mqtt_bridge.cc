@@ -17,6 +17,7 @@
 #include "connectors/publisher_table.h"
 #include "connectors/series_claimer.h"
 #include "plant/definition/sensors.h"
+#include "sources/hold_lease.h"
 
 namespace twinwarp {
 namespace {
@@ -86,6 +87,7 @@ class MqttBridge {
     if (state.has_delivers_copies())
       saved_delivers_copies_ = state.delivers_copies();
     pending_.import_state(state);
+    if (options.is_holding) publishers_.import_state(state);
     signals_.async_wait([this](auto... /*result*/) { is_stopping_ = true; });
   }
 
@@ -149,6 +151,7 @@ class MqttBridge {
           if (response.ok()) {
             limits_ = parse_source_limits(response->body, options_.source)
                           .value_or(limits_);
+            max_hold_ = limits_.max_hold;
           }
           limits_.max_hold =
               std::min(limits_.max_hold, options_.max_publisher_wait);
@@ -417,8 +420,21 @@ class MqttBridge {
     if (!status.ok()) warnings_.log_warning(std::string(status.message()));
   }
 
+  // After a lost hold, the KPI sensors have bad quality until their next
+  // values.
+  void detect_lost_hold() {
+    const Time wall_time = clock_.get_wall_time();
+    if (writer_.get_decided_watermark() < wall_time - kCurrentSourceLag) return;
+    const Time now = clock_.get_monotonic_time();
+    // The cluster measures this duration on its own clock.
+    if (now - std::exchange(current_time_, now).value_or(now) >
+        max_hold_ - max_hold_ / 10)
+      reader_.get_decoder().request_rebirths(wall_time);
+  }
+
   void forward_messages() {
     poll_limits();
+    detect_lost_hold();
     const Time last_monotonic_time = get_decodable_time();
     bool has_qos_1 = false;
     for (std::size_t count = 0; count < kMaxDecodeBatchSize; ++count) {
@@ -489,6 +505,7 @@ class MqttBridge {
     if (now < next_save_time_) return;
     pb::MqttState state;
     pending_.export_state(reader_.needs_snapshot(), state);
+    publishers_.export_state(reader_.needs_snapshot(), state);
     const std::optional<bool> former = saved_delivers_copies_;
     if (delivers_copies_.ok()) saved_delivers_copies_ = *delivers_copies_;
     if (saved_delivers_copies_ &&
@@ -640,6 +657,10 @@ class MqttBridge {
   PendingReadings pending_;
   SourceLimits limits_{get_default_settings().max_hold(),
                        get_default_settings().max_ahead()};
+  // Unlike that of limits_, --max-publisher-wait does not limit it.
+  Duration max_hold_ = limits_.max_hold;
+  // The last monotonic time at which the decided watermark was current.
+  std::optional<Time> current_time_;
   PublisherTable publishers_{
       plant_, limits_, options_.max_disorder,
       std::bind_front(&SensorTracker::is_dead, &tracker_)};

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstdlib>
+#include <vector>
 
 #include "formats/mqtt/sparkplug_decoder.h"
 
@@ -23,6 +24,10 @@ constexpr Duration kSteadyRunDuration = 10 * kMinute;
 // A hold lasts at most this much longer than the run before it, so that a brief
 // publisher does not stall commit for a max_hold of many minutes.
 constexpr Duration kInitialHoldDuration = 30 * kSecond;
+// A run of this duration confirms its hold.
+constexpr Duration kEstablishedRunDuration = 30 * kSecond;
+// The wait of an unconfirmed hold. It keeps the commit lag under 2 s.
+constexpr Duration kBriefWaitDuration = 600 * kMillisecond;
 
 std::size_t compute_publisher_hash(const std::string& topic) {
   return std::hash<std::string>()(
@@ -40,6 +45,7 @@ void PublisherTable::record_message(
   if (is_full() && !publishers_by_hash_.contains(hash)) return;
   Publisher& publisher = publishers_by_hash_[hash];
   Hold& hold = publisher.hold;
+  if (hold.limit != kMaxTime) changed_hashes_.insert(hash);
   if (!is_holding(hold)) hold = {};
   const Time previous_time = publisher.newest_time;
   Time first_new_time = kMaxTime;
@@ -75,6 +81,11 @@ void PublisherTable::record_message(
     hold.max_duration =
         kInitialHoldDuration + arrival_time - run.start_arrival_time;
     hold.sensor = *run.sampled_sensor;
+    // A shared silence stays confirmed until its backlog has arrived.
+    hold.is_confirmed =
+        arrival_time - run.start_arrival_time >= kEstablishedRunDuration ||
+        (hold.is_confirmed && hold.limit < unlimited_watermark_);
+    changed_hashes_.insert(hash);
   } else if (hold.limit != kMaxTime) {
     // A publisher may send current readings before its backlog.
     hold.gap_end_time = first_new_time;
@@ -89,17 +100,75 @@ Time PublisherTable::limit_watermark(Time watermark) {
       return !is_holding(entry.second.hold);
     });
   }
+  decide_unconfirmed_holds();
   for (const auto& [hash, publisher] : publishers_by_hash_) {
     // A backlog would have followed the first message of the run by now.
     if (unlimited_watermark_ > publisher.run.start_arrival_time) {
       max_paused_run_duration_ =
           std::max(max_paused_run_duration_, publisher.paused_run_duration);
     }
-    const Hold& hold = publisher.hold;
-    if (hold.limit < watermark && is_holding(hold) && !is_dead_(hold.sensor))
-      watermark = hold.limit;
+    if (is_overdue(publisher.hold))
+      watermark = std::min(watermark, publisher.hold.limit);
   }
   return watermark;
+}
+
+void PublisherTable::decide_unconfirmed_holds() {
+  const Time decided_time = unlimited_watermark_ - kBriefWaitDuration;
+  std::vector<Publisher*> overdue;
+  Time silence_time = kMaxTime;
+  for (auto& [hash, publisher] : publishers_by_hash_) {
+    if (!is_overdue(publisher.hold)) continue;
+    overdue.push_back(&publisher);
+    if (!publisher.hold.is_confirmed)
+      silence_time = std::min(silence_time, publisher.hold.limit);
+  }
+  if (silence_time >= decided_time) return;
+  const auto active_count = std::count_if(
+      publishers_by_hash_.begin(), publishers_by_hash_.end(),
+      [&](const auto& entry) {
+        const Publisher& publisher = entry.second;
+        return publisher.run.sampled_sensor && !is_overdue(publisher.hold) &&
+               publisher.run.end_arrival_time > silence_time;
+      });
+  // A third of the publishers have not entered their deadbands together.
+  const bool is_shared = 2 * std::ssize(overdue) >= active_count;
+  for (Publisher* const publisher : overdue) {
+    Hold& hold = publisher->hold;
+    hold.is_confirmed |= is_shared;
+    if (hold.is_confirmed || hold.limit >= decided_time) continue;
+    hold = {};
+    publisher->paused_run_duration =
+        publisher->run.end_arrival_time - publisher->run.start_arrival_time;
+  }
+}
+
+void PublisherTable::export_state(bool exports_all, pb::MqttState& state) {
+  if (exports_all) {
+    for (const auto& [hash, publisher] : publishers_by_hash_) {
+      if (is_holding(publisher.hold)) changed_hashes_.insert(hash);
+    }
+  }
+  for (const std::size_t hash : std::exchange(changed_hashes_, {})) {
+    const Publisher& publisher = publishers_by_hash_[hash];
+    const Hold& hold = publisher.hold;
+    pb::MqttPublisher& stored = *state.add_publishers();
+    stored.set_hash(hash);
+    stored.set_newest_time(publisher.newest_time);
+    stored.set_limit(hold.gap_end_time == kMinTime ? hold.limit : kMaxTime);
+    stored.set_max_duration(hold.max_duration);
+    stored.set_sensor(hold.sensor);
+    stored.set_is_confirmed(hold.is_confirmed);
+  }
+}
+
+void PublisherTable::import_state(const pb::MqttState& state) {
+  for (const pb::MqttPublisher& stored : state.publishers()) {
+    publishers_by_hash_[stored.hash()] = {
+        .newest_time = stored.newest_time(),
+        .hold = {stored.limit(), stored.max_duration(), stored.sensor(),
+                 stored.is_confirmed()}};
+  }
 }
 
 // Returns whether `reading` can be a periodic sample. Events and changes of
@@ -151,6 +220,11 @@ bool PublisherTable::is_holding(const Hold& hold) const {
          unlimited_watermark_ - hold.limit <=
              std::min(limits_.max_hold, hold.max_duration) &&
          unlimited_watermark_ < hold.last_arrival_time;
+}
+
+bool PublisherTable::is_overdue(const Hold& hold) const {
+  return hold.limit < unlimited_watermark_ && is_holding(hold) &&
+         !is_dead_(hold.sensor);
 }
 
 // Only topics that contain a serial number or the like reach this limit.

@@ -8,8 +8,10 @@
 #include <utility>
 
 #include "absl/container/flat_hash_map.h"
+#include "absl/container/flat_hash_set.h"
 #include "connectors/source_limits.h"
 #include "formats/batch_builder.h"
+#include "formats/mqtt_state.pb.h"
 
 namespace twinwarp {
 
@@ -39,6 +41,11 @@ class PublisherTable {
   // are overdue then, by at most limits.max_hold.
   Time limit_watermark(Time watermark);
 
+  // Appends the holds that have changed since the last call, or all.
+  void export_state(bool exports_all, pb::MqttState& state);
+  // Continues an earlier run, whose exports are concatenated in `state`.
+  void import_state(const pb::MqttState& state);
+
  private:
   // Messages whose timestamps have equal intervals.
   struct RegularRun {
@@ -61,6 +68,9 @@ class PublisherTable {
     Duration max_duration = 0;
     // One of the publisher's sensors, whose death ends the hold.
     SensorIndex sensor = 0;
+    // The publisher has been regular for long, or others share its silence.
+    // Otherwise it may have a deadband, and the wait is brief.
+    bool is_confirmed = false;
     // Once the publisher has skipped an interval: the first timestamp after it,
     // and the arrival of the last message that did not follow that one.
     Time gap_end_time = kMinTime;
@@ -83,6 +93,9 @@ class PublisherTable {
                        Time arrival_time) const;
   bool has_length(const RegularRun& run, std::int64_t length_factor) const;
   bool is_holding(const Hold& hold) const;
+  bool is_overdue(const Hold& hold) const;
+  // Confirms or ends the holds whose brief wait is over.
+  void decide_unconfirmed_holds();
   bool is_full() const;
 
   const plant::PlantDefinition& plant_;
@@ -90,6 +103,8 @@ class PublisherTable {
   Duration max_disorder_;
   std::function<bool(SensorIndex)> is_dead_;
   absl::flat_hash_map<std::size_t, Publisher> publishers_by_hash_;
+  // The keys of the holds that export_state has yet to append.
+  absl::flat_hash_set<std::size_t> changed_hashes_;
   // Of the sensors of states and counts.
   absl::flat_hash_map<SensorIndex, Value> last_values_;
   // The highest paused_run_duration so far. With many publishers, their own

@@ -161,6 +161,54 @@ TEST_F(PublisherTableTest, NewestFirstBacklogDoesNotAffectOtherPublishers) {
   EXPECT_GT(advance_time(3 * kSecond), 0);
 }
 
+TEST_F(PublisherTableTest, DeadbandsOfManyPublishersCauseOnlyBriefWaits) {
+  std::mt19937 random(1);
+  std::vector<int> phase_ends(200);
+  std::vector<bool> is_changing(phase_ends.size());
+  for (int scan = 0; scan < 120; ++scan) {
+    for (int step = 0; step < 10; ++step)
+      ASSERT_LT(advance_time(kStep), kSecond) << "scan=" << scan;
+    for (std::size_t index = 0; index < phase_ends.size(); ++index) {
+      if (scan >= phase_ends[index]) {
+        is_changing[index].flip();
+        phase_ends[index] = scan + 5 + static_cast<int>(random() % 16);
+      }
+      topic = fmt::format("p/{}", index);
+      if (is_changing[index]) publish_value("weld.current", 1, now);
+    }
+  }
+}
+
+TEST_F(PublisherTableTest, WaitsForASharedSilenceAndForAnEstablishedPublisher) {
+  int scan = 0;
+  // Returns the last delay. Publisher i has the phase i * kStep.
+  const auto publish_scans = [&](int scan_count, int publisher_count) {
+    Duration delay = 0;
+    for (const int end = scan + 10 * scan_count; scan < end; ++scan) {
+      delay = advance_time(kStep);
+      topic = fmt::format("p/{}", scan % 10);
+      if (scan % 10 < publisher_count) publish_value("weld.current", 1, now);
+    }
+    return delay;
+  };
+  publish_scans(8, 10);
+  EXPECT_GT(publish_scans(5, 0), 3 * kSecond);
+  publish_scans(10, 0);
+  publish_scans(40, 10);
+  EXPECT_GT(publish_scans(5, 9), 3 * kSecond);
+}
+
+TEST_F(PublisherTableTest, HoldSurvivesARestart) {
+  pb::MqttState state;
+  table.export_state(/*exports_all=*/true, state);
+  publish_regularly("weld.current", kStep);
+  table.export_state(/*exports_all=*/false, state);
+  PublisherTable restarted(get_test_plant(), limits, kMaxDisorder,
+                           [](SensorIndex) { return false; });
+  restarted.import_state(state);
+  EXPECT_EQ(restarted.limit_watermark(now + 5 * kSecond), now - kStep);
+}
+
 TEST(SourceLimitsTest, PrefersTheMaxHoldOfTheSource) {
   const std::string body =
       R"({"settings": {"max_hold": "10s", "max_ahead": "1h"},

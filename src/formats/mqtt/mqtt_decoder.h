@@ -74,6 +74,9 @@ class MqttDecoder {
   // with QoS 0. Reports bad quality for the sensors of such messages.
   Result handle_reconnect(Times times);
 
+  // See SparkplugDecoder. The next result has the commands.
+  void request_rebirths(Time now) { sparkplug_.request_rebirths(now); }
+
   SensorTracker& get_tracker() { return tracker_; }
 
   // No death affects `sensor` until its next value.

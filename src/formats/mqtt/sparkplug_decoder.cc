@@ -363,6 +363,12 @@ void SparkplugDecoder::end_sessions(Time earliest_time, Time now) {
   }
 }
 
+void SparkplugDecoder::request_rebirths(Time now) {
+  for (auto& [id, node] : edge_nodes_) {
+    if (node.is_in_session) request_rebirth(id, node, now);
+  }
+}
+
 void SparkplugDecoder::end_sensor(const Device& device, SensorIndex sensor,
                                   Time time) {
   // Under its new name, a sensor may belong to another device.

@@ -74,6 +74,9 @@ class SparkplugDecoder {
   // metrics, forgets the aliases, and requests rebirths.
   void end_sessions(Time earliest_time, Time now);
 
+  // Makes the edge nodes that are online send their current values.
+  void request_rebirths(Time now);
+
  private:
   class PayloadDecoder;
 

@@ -14,6 +14,7 @@ from ingest_support import (
     MILLISECOND,
     export_readings,
     get_future_time,
+    list_holding_sources,
 )
 from local_cluster import parse_time, run_twinwarp, wait_until
 from mqtt_mocks import (
@@ -152,6 +153,22 @@ def test_follows_a_sparkplug_session(cluster, broker, peer):
             "weld.current": None,
             "seal.flow": None,
         }
+
+
+def test_requests_a_rebirth_after_a_lost_hold(start_cluster, broker, peer):
+    cluster = start_cluster("--max-hold=1s", plant=INGEST_PLANT, node_count=1)
+    with run_bridge(cluster, broker) as bridge:
+        t = get_future_time()
+        name, datatype, double_value = 1, 4, 13
+        current = {name: b"weld.current", datatype: 10, double_value: 6.5}
+        peer.publish("spBv1.0/paint/NBIRTH/edge", encode_payload(t, 0, current))
+        assert export_readings(cluster, t, t) == [("weld.current", t, 6.5)]
+        bridge.process.send_signal(signal.SIGSTOP)
+        try:
+            wait_until(lambda: not list_holding_sources(cluster))
+        finally:
+            bridge.process.send_signal(signal.SIGCONT)
+        assert b"Node Control/Rebirth" in peer.messages.get(timeout=60).payload
 
 
 def test_reads_one_sparkplug_device_in_order_of_sequence(cluster, broker, peer):
