@@ -82,7 +82,6 @@ that reading only in memory, and a restart lost it. Now the acknowledgement wait
 
 ## Limits
 
-- An LP keeps its marks in a restatement if none of its marked sensors has a late reading. One such reading ends them all, also if the forwarded buffer was incomplete.
-- The archive does not keep the order of different values with one sensor, time and sequence.
+- Marks and late readings [now name their sources](outage-sources.md), which replaced the grouping by LP and time.
 - Each page is one file and one key in the database's manifest. By calculation, the reference load adds about 200 a day.
 - The fault simulator does not run the archive. Scripted and end-to-end tests do.

@@ -28,6 +28,8 @@ void run_restate(const RestateOptions& options) {
   nlohmann::json report =
       get_or_throw(restate_kpis(client, options.interval, options.object_name));
   print_unobserved_warning(report);
+  for (const nlohmann::json& warning : report["warnings"])
+    fmt::print(stderr, "warning: {}\n", warning.get<std::string>());
   if (options.prints_json) return fmt::print("{}\n", report.dump());
   fmt::print("speculative: from {} to {}, with {} late readings\n",
              report.value("from", ""), report.value("to", ""),

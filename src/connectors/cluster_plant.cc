@@ -44,6 +44,7 @@ plant::SensorDefinition parse_sensor(element entry,
   sensor.kind = plant::find_name<plant::SensorKind>(plant::kSensorKindNames,
                                                     entry["kind"])
                     .value();
+  if (!entry["unit"].error()) sensor.unit = std::string_view(entry["unit"]);
   if (!entry["min"].error()) sensor.min = entry["min"].get_double();
   if (!entry["max"].error()) sensor.max = entry["max"].get_double();
   return sensor;

@@ -2,11 +2,12 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <deque>
 #include <map>
 #include <nlohmann/json.hpp>
-#include <set>
 
+#include "connectors/outage_coverage.h"
 #include "query/kpi_accumulator.h"
 
 namespace twinwarp {
@@ -15,128 +16,188 @@ namespace {
 // The late readings of this length are in memory.
 constexpr Duration kLateWindowLength = 30 * kSecond;
 
+constexpr std::string_view kLateRoute = "/v1/late-readings";
+
+// Line protocol's late values of one sensor and time follow the committed ones,
+// in their order of arrival.
+auto get_replay_order(const Reading& reading) {
+  return std::tuple(reading.time, reading.sensor,
+                    reading.value.get_provenance().arrival_time,
+                    reading.sequence);
+}
+
+// Visits history and the late archive in get_replay_order.
+absl::Status merge_exports(
+    HttpClient& client, Time from, Time to,
+    absl::FunctionRef<absl::Status(const Reading&, bool is_late)> visit) {
+  std::deque<Reading> late;
+  const auto add_late_readings = [&](std::span<const Reading> readings) {
+    late.insert(late.end(), readings.begin(), readings.end());
+    return absl::OkStatus();
+  };
+  const auto visit_late_readings = [&](const Reading& end) {
+    for (; !late.empty() &&
+           get_replay_order(late.front()) < get_replay_order(end);
+         late.pop_front())
+      TWINWARP_RETURN_IF_ERROR(visit(late.front(), true));
+    return absl::OkStatus();
+  };
+  const auto visit_history = [&](std::span<const Reading> readings) {
+    for (const Reading& reading : readings) {
+      TWINWARP_RETURN_IF_ERROR(visit_late_readings(reading));
+      TWINWARP_RETURN_IF_ERROR(visit(reading, false));
+    }
+    return absl::OkStatus();
+  };
+  for (Time end_time = 0; from < to; from = end_time) {
+    end_time = std::min(to, from + kLateWindowLength);
+    TWINWARP_RETURN_IF_ERROR(
+        stream_export(client, kLateRoute, from, end_time, add_late_readings));
+    std::ranges::stable_sort(late, {}, get_replay_order);
+    TWINWARP_RETURN_IF_ERROR(
+        stream_export(client, "/v1/readings", from, end_time, visit_history));
+    TWINWARP_RETURN_IF_ERROR(visit_late_readings({kMaxTime}));
+  }
+  return absl::OkStatus();
+}
+
+// Returns the time of the first late reading in (from, to] that `coverage`
+// awaits, or `from`.
+absl::StatusOr<Time> find_awaited_time(HttpClient& client,
+                                       const OutageCoverage& coverage,
+                                       Time from, Time to) {
+  std::optional<Time> time;
+  const absl::Status status = stream_export(
+      client, kLateRoute, from, to, [&](std::span<const Reading> readings) {
+        const auto awaited = std::ranges::find_if(
+            readings, std::bind_front(&OutageCoverage::is_awaited, &coverage));
+        if (awaited == readings.end()) return absl::OkStatus();
+        time = awaited->time;
+        return absl::CancelledError();
+      });
+  if (!time) TWINWARP_RETURN_IF_ERROR(status);
+  return time.value_or(from);
+}
+
+absl::StatusOr<OutageCoverage::Result> find_covered_outages(
+    HttpClient& client, const plant::PlantDefinition& plant, Time from,
+    Time to) {
+  OutageCoverage coverage(plant, to);
+  const auto add_reading = [&](const Reading& reading, bool is_late) {
+    is_late ? coverage.add_late_reading(reading)
+            : coverage.add_committed_reading(reading);
+    return absl::OkStatus();
+  };
+  TWINWARP_RETURN_IF_ERROR(merge_exports(client, from, to, add_reading));
+  // The first reading of a buffer may follow `to`.
+  TWINWARP_ASSIGN_OR_RETURN(const nlohmann::json commit,
+                            client.request_json("GET", "/v1/commit"));
+  TWINWARP_ASSIGN_OR_RETURN(const Time commit_point,
+                            parse_time(commit.value("commit_point", "")));
+  for (Time time = to, awaited_time = to;
+       time < commit_point && coverage.is_awaiting_buffer();) {
+    if (awaited_time <= time) {
+      TWINWARP_ASSIGN_OR_RETURN(
+          awaited_time,
+          find_awaited_time(client, coverage, time, commit_point));
+      if (awaited_time == time) break;
+    }
+    const Time end_time = std::min(commit_point, time + kLateWindowLength);
+    TWINWARP_RETURN_IF_ERROR(merge_exports(
+        client, std::exchange(time, end_time), end_time, add_reading));
+  }
+  return coverage.take_result();
+}
+
 // The readings that the sources sent: history and the late archive, without
 // what the cluster stored in place of the late ones.
 class RestatedReadings {
  public:
-  explicit RestatedReadings(HttpClient& client) : client_(client) {}
-
-  // Must precede read_interval, for the whole interval in order.
-  absl::Status find_closed_outages(const plant::PlantDefinition& plant,
-                                   Time from, Time to) {
-    return merge_exports(from, to, [&](const Reading& reading, bool is_late) {
-      if (!is_late && is_outage_reading(reading)) {
-        open_outages_.emplace(reading.sensor, reading.time);
-      } else if (is_late) {
-        close_outage(plant, reading.sensor);
-      } else {
-        open_outages_.erase(reading.sensor);
-      }
-      return absl::OkStatus();
-    });
-  }
-
-  // A forwarded buffer has no reading of a gate whose station has stopped. The
-  // outage readings of one LP and time count as those of one source.
-  void extend_closed_outages(const plant::PlantDefinition& plant) {
-    const auto get_lp = [&](SensorIndex sensor) {
-      return plant.objects[plant.sensors[sensor].object].lp;
-    };
-    std::map<LpIndex, std::set<Time>> times_by_lp;
-    for (const auto& [sensor, time] : closed_outages_)
-      times_by_lp[get_lp(sensor)].insert(time);
-    for (SensorIndex sensor = 0; sensor < plant.sensors.size(); ++sensor) {
-      for (const Time time : times_by_lp[get_lp(sensor)])
-        closed_outages_.emplace(sensor, time);
-    }
-  }
+  RestatedReadings(HttpClient& client, OutageCoverage::Result coverage)
+      : client_(client), coverage_(std::move(coverage)) {}
 
   // A ReadingSource.
   absl::Status read_interval(Time from, Time to,
                              const ReadingConsumer& consume) {
-    return merge_exports(from, to, [&](Reading reading, bool is_late) {
-      if (is_late) {
-        ++late_count_;
-        newest_late_times_[reading.sensor] = reading.time;
-      } else if (is_substitute(reading)) {
-        return absl::OkStatus();
-      }
-      // The archive keeps every value that was sent with one identity.
-      if (reading.get_identity() <= previous_.get_identity()) {
-        if (previous_.sequence == UINT32_MAX) return absl::OkStatus();
-        reading.sequence = previous_.sequence + 1;
-      }
-      previous_ = reading;
-      return consume({&reading, 1});
-    });
+    TWINWARP_RETURN_IF_ERROR(
+        merge_exports(client_, from, to, [&](Reading reading, bool is_late) {
+          if (is_late) {
+            record_late_reading(reading);
+          } else if (is_substitute(reading)) {
+            return absl::OkStatus();
+          }
+          TWINWARP_RETURN_IF_ERROR(emit_added_marks(reading, consume));
+          return emit_reading(reading, consume);
+        }));
+    return emit_added_marks({to + 1}, consume);
   }
 
   std::uint64_t get_late_count() const { return late_count_; }
 
- private:
-  using Visitor = absl::FunctionRef<absl::Status(const Reading&, bool is_late)>;
-
-  // As in the model, a gate also ends the outages of its object's `fault` and
-  // `running` sensors, which may report only changes.
-  void close_outage(const plant::PlantDefinition& plant, SensorIndex index) {
-    const auto outage = open_outages_.extract(index);
-    if (!outage) return;
-    closed_outages_.emplace(index, outage.mapped());
-    if (index >= plant.sensors.size() || !is_gate(plant.sensors[index].kind))
-      return;
-    for (const SensorIndex other :
-         plant.objects[plant.sensors[index].object].sensors) {
-      if (reports_faults(plant.sensors[other].kind)) close_outage(plant, other);
+  std::vector<std::string> list_warnings() const {
+    std::vector<std::string> warnings;
+    for (const auto& [from, to] : coverage_.doubtful_intervals) {
+      warnings.push_back(fmt::format(
+          "a forwarded buffer has no reading from {} to {}; that counts as an "
+          "observed stop, but the buffer may be incomplete",
+          format_time(from), format_time(to)));
     }
+    if (unordered_time_) {
+      warnings.push_back(fmt::format(
+          "late values have the same sensor, time and sequence, first at {}, "
+          "so their order is undetermined",
+          format_time(*unordered_time_)));
+    }
+    return warnings;
+  }
+
+ private:
+  void record_late_reading(const Reading& reading) {
+    ++late_count_;
+    newest_late_times_[reading.sensor] = reading.time;
+    if (!unordered_time_ &&
+        get_replay_order(reading) == get_replay_order(previous_late_))
+      unordered_time_ = reading.time;
+    previous_late_ = reading;
   }
 
   bool is_substitute(const Reading& reading) const {
     if (is_outage_reading(reading))
-      return closed_outages_.contains({reading.sensor, reading.time});
+      return coverage_.covered_marks.contains({reading.sensor, reading.time});
     if (!reading.value.is_resent()) return false;
     const auto newest = newest_late_times_.find(reading.sensor);
     return newest != newest_late_times_.end() &&
            newest->second >= reading.get_original_time();
   }
 
-  // Visits both exports in ReadingOrder.
-  absl::Status merge_exports(Time from, Time to, Visitor visit) {
-    std::deque<Reading> late;
-    const auto add_late_readings = [&](std::span<const Reading> readings) {
-      late.insert(late.end(), readings.begin(), readings.end());
-      return absl::OkStatus();
-    };
-    const auto visit_late_readings = [&](const Reading& end) {
-      for (; !late.empty() && ReadingOrder()(late.front(), end);
-           late.pop_front())
-        TWINWARP_RETURN_IF_ERROR(visit(late.front(), true));
-      return absl::OkStatus();
-    };
-    const auto visit_history = [&](std::span<const Reading> readings) {
-      for (const Reading& reading : readings) {
-        TWINWARP_RETURN_IF_ERROR(visit_late_readings(reading));
-        TWINWARP_RETURN_IF_ERROR(visit(reading, false));
-      }
-      return absl::OkStatus();
-    };
-    for (Time end_time = 0; from < to; from = end_time) {
-      end_time = std::min(to, from + kLateWindowLength);
-      TWINWARP_RETURN_IF_ERROR(stream_export(client_, "/v1/late-readings", from,
-                                             end_time, add_late_readings));
-      TWINWARP_RETURN_IF_ERROR(stream_export(client_, "/v1/readings", from,
-                                             end_time, visit_history));
-      TWINWARP_RETURN_IF_ERROR(visit_late_readings({kMaxTime}));
+  // Emits those before `end`.
+  absl::Status emit_added_marks(const Reading& end,
+                                const ReadingConsumer& consume) {
+    auto& marks = coverage_.added_marks;
+    while (!marks.empty() && ReadingOrder()(*marks.begin(), end)) {
+      TWINWARP_RETURN_IF_ERROR(
+          emit_reading(marks.extract(marks.begin()).value(), consume));
     }
     return absl::OkStatus();
   }
 
+  absl::Status emit_reading(Reading reading, const ReadingConsumer& consume) {
+    reading.value = reading.value.without_provenance();
+    // The archive keeps every value that was sent with one identity.
+    if (reading.get_identity() <= previous_.get_identity()) {
+      if (previous_.sequence == UINT32_MAX) return absl::OkStatus();
+      reading.sequence = previous_.sequence + 1;
+    }
+    previous_ = reading;
+    return consume({&reading, 1});
+  }
+
   HttpClient& client_;
-  // The times of the outage readings that nothing has followed yet.
-  std::map<SensorIndex, Time> open_outages_;
-  // Those that a late reading follows. Without one, the gap may be real.
-  std::set<std::pair<SensorIndex, Time>> closed_outages_;
+  OutageCoverage::Result coverage_;
   std::map<SensorIndex, Time> newest_late_times_;
   Reading previous_ = {kMinTime};
+  Reading previous_late_ = {kMinTime};
+  std::optional<Time> unordered_time_;
   std::uint64_t late_count_ = 0;
 };
 
@@ -170,21 +231,20 @@ absl::StatusOr<nlohmann::json> restate_kpis(
   TWINWARP_ASSIGN_OR_RETURN(Replay replay, Replay::start_at(client, from));
   const pb::Genesis& genesis = replay.get_genesis();
 
-  RestatedReadings readings(client);
   std::optional<ObjectIndex> object;
-  Time start_time = from;
+  PartitionedModel model;
   for (VersionIndex version = find_version(genesis, from);
        version <= find_version(genesis, to); ++version) {
-    TWINWARP_ASSIGN_OR_RETURN(const PartitionedModel model,
-                              load_version(genesis, version));
+    TWINWARP_ASSIGN_OR_RETURN(model, load_version(genesis, version));
     const plant::PlantDefinition& plant = model.get_plant().get_definition();
     if (object_name && plant.find_object(*object_name))
       object = plant.find_object(*object_name);
-    const Time end_time = std::min(to, get_version_end_time(genesis, version));
-    TWINWARP_RETURN_IF_ERROR(readings.find_closed_outages(
-        plant, std::exchange(start_time, end_time), end_time));
-    readings.extend_closed_outages(plant);
   }
+  TWINWARP_ASSIGN_OR_RETURN(
+      OutageCoverage::Result coverage,
+      find_covered_outages(client, model.get_plant().get_definition(), from,
+                           to));
+  RestatedReadings readings(client, std::move(coverage));
 
   KpiAccumulator accumulator(genesis, object, from, to, std::nullopt);
   while (const KpiAccumulator::Sample* sample =
@@ -204,6 +264,7 @@ absl::StatusOr<nlohmann::json> restate_kpis(
       {{"consistency", "speculative"},
        {"digest", format_digest(compute_digest(replay.get_snapshot()))},
        {"late_reading_count", readings.get_late_count()},
+       {"warnings", readings.list_warnings()},
        {"committed", std::move(committed)}});
   return report;
 }

@@ -5,10 +5,25 @@
 #include <algorithm>
 #include <array>
 
+#include "absl/strings/ascii.h"
+#include "absl/strings/str_replace.h"
 #include "formats/series/field_names.h"
 #include "plant/definition/sensors.h"
 
 namespace twinwarp {
+namespace {
+
+// Equal for the spellings of one unit, such as "°C", "degC" and "c".
+std::string canonicalize_unit(std::string_view unit) {
+  std::string text = absl::StrReplaceAll(
+      std::string(unit), {{"°", ""}, {"deg", ""}, {"Deg", ""}, {" ", ""}});
+  // Case tells the prefix mega from milli.
+  const bool is_mega = text.starts_with('M');
+  absl::AsciiStrToLower(&text);
+  return is_mega ? 'M' + text.substr(1) : text;
+}
+
+}  // namespace
 
 void BatchBuilder::start_message(std::size_t content_hash) {
   ++message_number_;
@@ -82,6 +97,16 @@ absl::StatusOr<Value> BatchBuilder::convert_value(SensorIndex sensor,
   }
   const std::string name =
       plant::get_sensor_name(get_plant(), sensor, sample.time);
+  // The plant has only the units of its newest revision.
+  if (const std::string& declared = get_plant().sensors[sensor].unit;
+      !declared.empty() &&
+      get_plant().find_revision(sample.time) == get_plant().revision &&
+      canonicalize_unit(declared) != canonicalize_unit(text->unit)) {
+    return absl::InvalidArgumentError(fmt::format(
+        "unit=\"{}\" differs from unit=\"{}\" of sensor=\"{}\"; units are not "
+        "converted",
+        text->unit, declared, name));
+  }
   const std::string& unit =
       units_.try_emplace(std::pair(sensor, name), text->unit).first->second;
   if (unit == text->unit) return value;

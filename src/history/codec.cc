@@ -10,6 +10,7 @@ constexpr std::uint64_t kTypeMask = 3;
 constexpr std::uint64_t kSequenceFlag = 4;
 constexpr int kSensorShift = 3;
 constexpr std::uint64_t kResendFlag = std::uint64_t{1} << 35;
+constexpr std::uint64_t kProvenanceFlag = std::uint64_t{1} << 36;
 
 Snapshot build_snapshot(const pb::Snapshot& packed, const auto& get_state) {
   Snapshot snapshot{.time = packed.time(),
@@ -30,9 +31,16 @@ void append_reading(const Reading& reading, pb::Readings& columns) {
   columns.add_time_deltas(static_cast<Time>(
       static_cast<std::uint64_t>(reading.time) - columns.last_time()));
   columns.set_last_time(reading.time);
+  const Provenance provenance = reading.value.get_provenance();
+  const bool has_provenance = provenance != Provenance();
+  if (has_provenance) [[unlikely]] {
+    columns.add_source_ids(provenance.source_id);
+    columns.add_arrival_times(provenance.arrival_time);
+  }
   columns.add_headers(std::uint64_t{reading.sensor} << kSensorShift |
                       (reading.sequence != 0 ? kSequenceFlag : 0) |
                       (reading.value.is_resent() ? kResendFlag : 0) |
+                      (has_provenance ? kProvenanceFlag : 0) |
                       static_cast<std::uint64_t>(type));
   if (reading.sequence != 0) columns.add_sequences(reading.sequence);
   if (reading.value.is_resent()) {
@@ -52,6 +60,7 @@ std::vector<Reading> unpack_readings(const pb::Readings& columns) {
   int number_index = 0;
   int string_index = 0;
   int resend_index = 0;
+  int provenance_index = 0;
   for (int index = 0; index < columns.headers_size(); ++index) {
     const std::uint64_t header = columns.headers(index);
     Reading& reading = readings[index];
@@ -79,6 +88,12 @@ std::vector<Reading> unpack_readings(const pb::Readings& columns) {
     if ((header & kResendFlag) != 0) {
       reading.value = reading.value.with_original_time(
           columns.original_times(resend_index++));
+    }
+    if ((header & kProvenanceFlag) != 0) {
+      reading.value = reading.value.with_provenance(
+          {columns.source_ids(provenance_index),
+           columns.arrival_times(provenance_index)});
+      ++provenance_index;
     }
   }
   return readings;

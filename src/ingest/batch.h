@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <string>
 #include <vector>
@@ -25,9 +26,25 @@ struct DerivedWatermark {
   bool must_be_current = false;
 };
 
+enum class Admission : std::uint8_t {
+  kAccepted,
+  kDuplicate,
+  kTooLate,
+  kTooFarAhead,
+  kConflict,
+  kExpired,
+  // See TimestampQuota.
+  kTimestampFull,
+};
+
 // Which values the primary stores again; see ResendPlanner.
 struct ResendOptions {
-  // States and bad quality that are refused because of their time.
+  bool can_only_end_outage(Admission admission) const {
+    return admission == Admission::kDuplicate && !resends_quality_changes;
+  }
+
+  // States and bad quality that are refused because of their time, and the
+  // unchanged values that a source repeats after an outage.
   bool resends_late_states = false;
   // A duplicate that changes the quality of the value at its timestamp.
   bool resends_quality_changes = false;
@@ -65,22 +82,14 @@ struct IngestBatch {
   // If set, the readings are from assign_occurrence_indexes, and the primary
   // assigns their sequences.
   std::optional<pb::RequestIdentity> identity;
+  // If it is set and returns true, `identity` becomes outdated: the sender has
+  // closed its connection, and may have sent further requests since.
+  std::function<bool()> is_abandoned;
   // If set, it precedes each request to a primary, which is then valid only in
   // the current epoch.
   RequestCheck check_awaited;
   // Empty if the request arrives with this batch.
   std::optional<RequestArrival> arrival;
-};
-
-enum class Admission : std::uint8_t {
-  kAccepted,
-  kDuplicate,
-  kTooLate,
-  kTooFarAhead,
-  kConflict,
-  kExpired,
-  // See TimestampQuota.
-  kTimestampFull,
 };
 
 inline bool is_refusal(Admission admission) {

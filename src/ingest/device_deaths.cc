@@ -40,14 +40,17 @@ void mark_superseded_deaths(const Segment& tail, DeathsBySensor& deaths,
 
 std::vector<bool> resolve_device_deaths(
     std::span<Reading> readings,
-    absl::FunctionRef<const Segment&(SensorIndex)> get_tail) {
+    absl::FunctionRef<const Segment&(SensorIndex)> get_tail,
+    absl::FunctionRef<bool(SensorIndex)> is_own_sensor) {
   std::map<const Segment*, DeathsBySensor> deaths_by_tail;
   for (std::size_t position = 0; position < readings.size(); ++position) {
     Reading& reading = readings[position];
     if (!is_device_death(reading)) continue;
-    deaths_by_tail[&get_tail(reading.sensor)].emplace(
-        reading.sensor,
-        Death{position, reading.get_original_time(), reading.time});
+    if (!is_own_sensor(reading.sensor)) {
+      deaths_by_tail[&get_tail(reading.sensor)].emplace(
+          reading.sensor,
+          Death{position, reading.get_original_time(), reading.time});
+    }
     reading.value = Value::from_bad_quality();
   }
   std::vector<bool> is_superseded(readings.size());

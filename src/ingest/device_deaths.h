@@ -19,9 +19,11 @@ inline bool is_device_death(const Reading& reading) {
 // Converts each death in `readings` to plain bad quality. Returns, for each
 // reading, whether it is a death that must not be stored: its sensor has a
 // value between the device's last reading and the death, so another device
-// supplies it.
+// supplies it. `is_own_sensor`: the sensor's last value is known to be from the
+// source of `readings`, which may have forgotten it in a power loss.
 std::vector<bool> resolve_device_deaths(
     std::span<Reading> readings,
-    absl::FunctionRef<const Segment&(SensorIndex)> get_tail);
+    absl::FunctionRef<const Segment&(SensorIndex)> get_tail,
+    absl::FunctionRef<bool(SensorIndex)> is_own_sensor);
 
 }  // namespace twinwarp

@@ -3,8 +3,10 @@
 #include <algorithm>
 #include <utility>
 
+#include "absl/container/flat_hash_map.h"
 #include "absl/container/flat_hash_set.h"
 #include "placement/placement.h"
+#include "sources/source_id.h"
 #include "storage/storage_key.h"
 
 namespace twinwarp {
@@ -112,20 +114,64 @@ std::uint64_t GateSources::assign_page(SensorIndex sensor) {
   return *number;
 }
 
-ReadingSet GateSources::create_outage_readings(
-    const std::set<std::string>& lost_sources, Time closed_time,
+std::map<LpIndex, std::map<SensorIndex, Reading>>
+GateSources::list_lost_sensors(
+    const std::map<std::string, Time>& lost_watermarks,
     const ReplicaStore& replicas) const {
-  std::map<LpIndex, std::map<SensorIndex, Reading>> last_readings;
+  const Model& model = *context_.model.model;
+  std::map<LpIndex, std::map<SensorIndex, Reading>> outages;
+  // Empty for an object whose gates have several sources.
+  absl::flat_hash_map<ObjectIndex, std::string> gate_sources;
   for (const auto& [sensor, binding] : bindings_) {
     const LpIndex lp = context_.model.get_sensor_lp(sensor);
-    if (get_primary(view_.configuration, lp) == context_.get_index() &&
-        lost_sources.contains(binding.entry.source())) {
-      last_readings[lp][sensor] = {.time = kMinTime};
+    if (get_primary(view_.configuration, lp) != context_.get_index()) continue;
+    const std::string& source = binding.entry.source();
+    if (model.is_silence_significant(sensor)) {
+      const auto entry =
+          gate_sources.try_emplace(model.get_reading_receiver(sensor), source)
+              .first;
+      if (entry->second != source) entry->second.clear();
+    }
+    if (const auto lost = lost_watermarks.find(source);
+        lost != lost_watermarks.end()) {
+      outages[lp][sensor] = {lost->second, sensor, kLostHoldSequence,
+                             Value::from_bad_quality().with_provenance(
+                                 {compute_source_id(source)})};
     }
   }
+  for (auto& [lp, lp_outages] : outages) {
+    for (auto& [sensor, outage] : lp_outages) {
+      const auto gate = gate_sources.find(model.get_reading_receiver(sensor));
+      if (!model.is_silence_significant(sensor) && gate != gate_sources.end() &&
+          gate->second != bindings_.at(sensor).entry.source())
+        outage.sequence = kSeparateOutageSequence;
+    }
+  }
+  // Earlier releases did not record the source of each sensor. Without a gate
+  // on its object, such a sensor may belong to any source.
+  for (const LpIndex lp : view_.list_primary_lps(context_.get_index())) {
+    for (const Reading& last :
+         replicas.find_replica(lp)->tail.checkpoint.last_readings) {
+      if (model.is_outage_logged(last.sensor) &&
+          !model.is_silence_significant(last.sensor) &&
+          !bindings_.contains(last.sensor) &&
+          !gate_sources.contains(model.get_reading_receiver(last.sensor))) {
+        outages[lp][last.sensor] = {kMinTime, last.sensor, kLostHoldSequence,
+                                    Value::from_bad_quality()};
+      }
+    }
+  }
+  return outages;
+}
+
+ReadingSet GateSources::create_outage_readings(
+    const std::map<std::string, Time>& lost_watermarks, Time closed_time,
+    const ReplicaStore& replicas) const {
   ReadingSet outages;
-  for (auto& [lp, gates] : last_readings) {
-    const auto record_last = [&gates = gates](const Reading& reading) {
+  for (auto& [lp, lp_outages] : list_lost_sensors(lost_watermarks, replicas)) {
+    std::map<SensorIndex, Reading> gates;
+    for (const auto& outage : lp_outages) gates[outage.first].time = kMinTime;
+    const auto record_last = [&gates](const Reading& reading) {
       if (const auto gate = gates.find(reading.sensor); gate != gates.end())
         gate->second = reading;
     };
@@ -146,8 +192,9 @@ ReadingSet GateSources::create_outage_readings(
     std::ranges::for_each(effective, record_last);
     for (const auto& [sensor, last] : gates) {
       if (last.value.get_type() == Value::Type::kBadQuality) continue;
-      outages.insert({std::max(closed_time, last.time) + 1, sensor,
-                      kLostHoldSequence, Value::from_bad_quality()});
+      Reading& outage = lp_outages.at(sensor);
+      outage.time = std::max({outage.time, closed_time, last.time}) + 1;
+      outages.insert(outage);
     }
   }
   return outages;

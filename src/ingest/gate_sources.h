@@ -22,8 +22,17 @@ class GateSources {
  public:
   GateSources(const NodeContext& context, const ClusterView& view);
 
-  // On the primary. `source` is empty for an anonymous writer.
+  // On the primary, for each reading and resend that it stores. `source` is
+  // empty for an anonymous writer.
   void record_reading(const std::string& source, const Reading& reading);
+
+  // Whether the last reading of `sensor` is known to be from the named
+  // `source`.
+  bool is_bound_to(SensorIndex sensor, const std::string& source) const {
+    const auto binding = bindings_.find(sensor);
+    return !source.empty() && binding != bindings_.end() &&
+           binding->second.entry.source() == source;
+  }
 
   // Stores the changes and sends them to the replicas. Call it before their
   // readings are written: links and disks keep that order.
@@ -32,12 +41,13 @@ class GateSources {
   // Sends all bindings to the replicas of a new epoch.
   void tick();
 
-  // Returns a bad-quality reading, after `closed_time` and after its last
-  // reading, for each sensor of `lost_sources` that has this node as its
-  // primary and does not have bad quality already.
-  ReadingSet create_outage_readings(const std::set<std::string>& lost_sources,
-                                    Time closed_time,
-                                    const ReplicaStore& replicas) const;
+  // Returns an outage reading for each sensor of the sources in
+  // `lost_watermarks` that has this node as its primary and does not have bad
+  // quality already. It follows `closed_time`, the source's watermark and the
+  // sensor's last reading.
+  ReadingSet create_outage_readings(
+      const std::map<std::string, Time>& lost_watermarks, Time closed_time,
+      const ReplicaStore& replicas) const;
 
  private:
   struct Binding {
@@ -48,6 +58,10 @@ class GateSources {
     std::optional<std::uint64_t> page_number;
   };
 
+  // As create_outage_readings, but by LP, and each at its source's watermark.
+  std::map<LpIndex, std::map<SensorIndex, Reading>> list_lost_sensors(
+      const std::map<std::string, Time>& lost_watermarks,
+      const ReplicaStore& replicas) const;
   // Returns whether `entry` replaced an older one.
   bool merge_entry(const pb::GateBindings::Entry& entry);
   void send_bindings(const std::set<SensorIndex>& sensors, Lane lane) const;

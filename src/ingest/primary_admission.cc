@@ -135,7 +135,10 @@ void PrimaryAdmission::decide_request(Request pending) {
     grants_.record_watermark(request.source, *request.watermark);
   }
   const std::vector<bool> is_superseded = resolve_device_deaths(
-      request.readings, std::bind_front(&PrimaryAdmission::get_tail, this));
+      request.readings, std::bind_front(&PrimaryAdmission::get_tail, this),
+      [&](SensorIndex sensor) {
+        return gate_sources_.is_bound_to(sensor, request.source);
+      });
   std::vector<std::size_t> positions;
   positions.reserve(reading_count);
   for (std::size_t position = 0; position < reading_count; ++position) {
@@ -215,13 +218,7 @@ void PrimaryAdmission::decide_readings(
   for (const std::size_t position : request.deferred_positions) {
     request.admissions[position] = Admission::kExpired;
   }
-  for (const Reading& reading : admitted) {
-    if (context_.model.model->is_outage_logged(reading.sensor)) {
-      gate_sources_.record_reading(request.source, reading);
-    }
-  }
-  gate_sources_.flush_changes();
-  store_readings(admitted);
+  store_source_readings(request, admitted);
   update_full_times(admitted);
   request_verdicts(request);
   publish_watermark(request);
@@ -386,12 +383,14 @@ void PrimaryAdmission::handle_wave(const pb::Directive::Wave& wave) {
 
 void PrimaryAdmission::log_outages(const pb::Directive::Wave& wave) {
   if (wave.lost_sources().empty() || !writer_.get_status().ok()) return;
+  std::map<std::string, Time> watermarks;
+  for (const std::string& source : wave.lost_sources())
+    watermarks[source] = kMinTime;
   ReadingSet admitted;
   for (const Reading& outage : gate_sources_.create_outage_readings(
-           {wave.lost_sources().begin(), wave.lost_sources().end()},
-           closed_time_, replicas_)) {
-    // time_limit_ does not apply: an outage is at most 1 ns after the result of
-    // set_time_limit, and the revision ends after that result.
+           watermarks, closed_time_, replicas_)) {
+    // An outage is at most 1 ns after the result of set_time_limit, and the
+    // revision ends after that result.
     if (has_sensor(outage)) admitted.insert(outage);
   }
   store_readings(admitted);
@@ -406,6 +405,25 @@ void PrimaryAdmission::store_readings(const ReadingSet& readings) {
                  readings.begin()->time > grants_.get_granted_time());
   writer_.write_readings(readings);
   if (!readings.empty()) on_admitted_(readings);
+}
+
+void PrimaryAdmission::store_source_readings(const Request& request,
+                                             const ReadingSet& readings) {
+  for (const Reading& reading : readings) {
+    if (context_.model.model->is_outage_logged(reading.sensor))
+      gate_sources_.record_reading(request.source, reading);
+  }
+  gate_sources_.flush_changes();
+  store_readings(readings);
+}
+
+bool PrimaryAdmission::is_current_after(const Request& request,
+                                        const Reading& outage) const {
+  if (!request.resend_options.resends_late_states || request.is_outdated())
+    return false;
+  // The watermark of a large request has a batch of its own.
+  return request.watermark ? *request.watermark >= outage.time
+                           : view_.holders.contains(request.source);
 }
 
 void PrimaryAdmission::report_stored_resends(
@@ -461,8 +479,12 @@ bool PrimaryAdmission::store_resends(Request& request) {
   for (const std::uint32_t index : candidates) {
     const Reading& reading = readings[index];
     const Admission admission = request.admissions[index];
-    const SensorHistory& history = histories[reading.sensor];
+    SensorHistory& history = histories[reading.sensor];
+    history.is_outage_over = history.last && is_outage_reading(*history.last) &&
+                             is_current_after(request, *history.last);
     if (!resend_planner_.is_resendable(reading, admission, history) ||
+        (request.resend_options.can_only_end_outage(admission) &&
+         !history.is_outage_over) ||
         (is_superseded(request, reading.sensor) && history.newest &&
          history.newest->get_original_time() == reading.time)) {
       continue;
@@ -481,7 +503,7 @@ bool PrimaryAdmission::store_resends(Request& request) {
     }
   }
   report_stored_resends(request, readings);
-  store_readings(admitted);
+  store_source_readings(request, admitted);
   return true;
 }
 
@@ -617,8 +639,9 @@ Admission PrimaryAdmission::decide_reading(const Reading& reading,
                                            Request& request) const {
   for (const ReadingSet* known : {&stored, &std::as_const(admitted)}) {
     if (const auto original = known->find(reading); original != known->end()) {
-      return original->value == reading.value ? Admission::kDuplicate
-                                              : Admission::kConflict;
+      return original->value.without_provenance() == reading.value
+                 ? Admission::kDuplicate
+                 : Admission::kConflict;
     }
   }
   if (reading.time <= closed_time_) {

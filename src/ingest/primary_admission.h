@@ -120,6 +120,11 @@ class PrimaryAdmission {
   void close_time(Time time);
   const Segment& get_tail(SensorIndex sensor) const;
   void store_readings(const ReadingSet& readings);
+  // Also binds the sensors of `readings` to the source of `request`.
+  void store_source_readings(const Request& request,
+                             const ReadingSet& readings);
+  // Whether the source of `request` vouches for its values after `outage`.
+  bool is_current_after(const Request& request, const Reading& outage) const;
   // Returns whether `request` has candidates or resends. Requires: its refusals
   // are final.
   bool store_resends(Request& request);

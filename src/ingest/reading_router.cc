@@ -186,6 +186,10 @@ void ReadingRouter::route_part(Part part) {
     positions[find_primary(*part.submission, position)].push_back(position);
   }
   Submission& submission = *part.submission;
+  if (IngestBatch& batch = submission.batch;
+      batch.identity && batch.is_abandoned && batch.is_abandoned()) {
+    batch.identity->set_is_outdated(true);
+  }
   submission.is_watermark_forwarded =
       has_watermark(submission.batch) &&
       part.positions.size() == submission.batch.readings.size() &&

@@ -26,7 +26,7 @@ Reading create_resend(const Reading& reading, Time time,
   Reading resend{time, reading.sensor, kFirstResendSequence,
                  create_resent_value(reading)};
   if (last && !ReadingOrder()(*last, resend)) {
-    const bool has_free_sequence = last->sequence < kLostHoldSequence - 1;
+    const bool has_free_sequence = last->sequence < kSeparateOutageSequence;
     resend.time = last->time + (has_free_sequence ? 0 : 1);
     if (has_free_sequence) {
       resend.sequence = std::max(resend.sequence, last->sequence + 1);
@@ -122,8 +122,8 @@ std::vector<std::uint32_t> select_newest_readings(
     const Admission admission = admissions[index];
     if (admission == Admission::kAccepted ||
         admission == Admission::kTooFarAhead ||
-        !(admission == Admission::kDuplicate ? options.resends_quality_changes
-                                             : options.resends_late_states)) {
+        !(options.resends_late_states || (admission == Admission::kDuplicate &&
+                                          options.resends_quality_changes))) {
       continue;
     }
     std::uint32_t& newest_index =
@@ -149,6 +149,10 @@ std::vector<std::uint32_t> ResendPlanner::select_candidates(
     ResendOptions options, bool includes_gate_events) const {
   auto indexes = select_newest_readings(readings, admissions, options);
   std::erase_if(indexes, [&](std::uint32_t index) {
+    if (options.can_only_end_outage(admissions[index]) &&
+        !model_.model->is_outage_logged(readings[index].sensor)) {
+      return true;
+    }
     const bool is_gate_event =
         includes_gate_events && admissions[index] == Admission::kDuplicate &&
         model_.model->is_silence_significant(readings[index].sensor);
@@ -164,7 +168,8 @@ bool ResendPlanner::is_resendable(const Reading& candidate, Admission admission,
   const std::optional<Reading>& newest = history.newest;
   // A retry reports the resend of its first attempt.
   return newest && newest->get_original_time() == candidate.time &&
-         (has_bad_quality(*newest) || newest == history.resend ||
+         (has_bad_quality(*newest) || history.is_outage_over ||
+          newest == history.resend ||
           (admission == Admission::kDuplicate &&
            is_restorable(candidate, *newest)));
 }
@@ -174,7 +179,7 @@ std::optional<Reading> ResendPlanner::plan_resend(const Reading& candidate,
                                                   const SensorHistory& history,
                                                   Time closed_time,
                                                   bool is_ordered_by_arrival) {
-  const auto& [last, newest, resend] = history;
+  const auto& [last, newest, resend, is_outage_over] = history;
   if (newest && newest->get_original_time() > candidate.time) return resend;
   const bool is_duplicate = admission == Admission::kDuplicate;
   if (newest && newest->get_original_time() == candidate.time) {
@@ -185,6 +190,7 @@ std::optional<Reading> ResendPlanner::plan_resend(const Reading& candidate,
     // retry or has the lower sequence.
     const bool is_replacement =
         has_bad_quality(*newest) != has_bad_quality(candidate) ||
+        (is_outage_over && !has_other_value) ||
         (is_ordered_by_arrival && has_other_value) ||
         (!is_duplicate && !resend && has_other_value &&
          (newest->value.is_resent() || newest->sequence <= candidate.sequence));

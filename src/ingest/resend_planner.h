@@ -22,6 +22,8 @@ struct SensorHistory {
   std::optional<Reading> newest;
   // The last resend of the candidate.
   std::optional<Reading> resend;
+  // `last` is an outage reading, and the candidate's source has returned since.
+  bool is_outage_over = false;
 };
 using SensorHistories = absl::flat_hash_map<SensorIndex, SensorHistory>;
 

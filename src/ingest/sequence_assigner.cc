@@ -111,7 +111,7 @@ std::vector<MergedRun> assign_sequences(
 
 ReadingRange find_stored_run(const ReadingSet& stored, const Reading& key) {
   return {stored.lower_bound({key.time, key.sensor}),
-          stored.lower_bound({key.time, key.sensor, kLostHoldSequence})};
+          stored.lower_bound({key.time, key.sensor, kSeparateOutageSequence})};
 }
 
 }  // namespace twinwarp

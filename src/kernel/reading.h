@@ -12,6 +12,19 @@
 
 namespace twinwarp {
 
+// A hash of the name of a source; 0 if that is anonymous or unknown.
+using SourceId = std::uint32_t;
+
+// Says how an outage reading or an archived late reading reached the cluster.
+// Neither the model nor a digest sees it.
+struct Provenance {
+  bool operator==(const Provenance&) const = default;
+
+  SourceId source_id = 0;
+  // Orders the values of one sensor and time; 0 if their sequences do.
+  Time arrival_time = 0;
+};
+
 // A number, boolean or short string. Equality is bitwise.
 class Value {
  public:
@@ -57,8 +70,11 @@ class Value {
     std::memcpy(&value.bytes_[kOriginalTimeOffset], &time, sizeof(time));
     return value;
   }
+  // Also removes the provenance of an outage reading.
   Value without_original_time() const {
-    return is_resent() ? Value(type_, bytes_.data(), size_) : *this;
+    return is_resent() || type_ == Type::kBadQuality
+               ? Value(type_, bytes_.data(), size_)
+               : *this;
   }
   bool is_resent() const {
     return type_ != Type::kString && bytes_[kResendFlagOffset] != 0;
@@ -70,12 +86,37 @@ class Value {
     return time;
   }
 
+  // A string has no room for a provenance, and is returned unchanged.
+  Value with_provenance(const Provenance& provenance) const {
+    Value value = *this;
+    if (type_ == Type::kString) return value;
+    std::memcpy(&value.bytes_[kSourceIdOffset], &provenance.source_id,
+                sizeof(SourceId));
+    std::memcpy(&value.bytes_[kArrivalTimeOffset], &provenance.arrival_time,
+                sizeof(Time));
+    return value;
+  }
+  Value without_provenance() const { return with_provenance({}); }
+  Provenance get_provenance() const {
+    Provenance provenance;
+    if (type_ == Type::kString) return provenance;
+    std::memcpy(&provenance.source_id, &bytes_[kSourceIdOffset],
+                sizeof(SourceId));
+    std::memcpy(&provenance.arrival_time, &bytes_[kArrivalTimeOffset],
+                sizeof(Time));
+    return provenance;
+  }
+
   bool operator==(const Value&) const = default;
 
  private:
   static constexpr std::size_t kOriginalTimeOffset = sizeof(double);
   static constexpr std::size_t kResendFlagOffset =
       kOriginalTimeOffset + sizeof(Time);
+  static constexpr std::size_t kSourceIdOffset = kResendFlagOffset + 1;
+  static constexpr std::size_t kArrivalTimeOffset =
+      kSourceIdOffset + sizeof(SourceId);
+  static_assert(kArrivalTimeOffset + sizeof(Time) <= kMaxStringSize);
 
   Value(Type type, const void* data, std::size_t size)
       : type_(type), size_(static_cast<std::uint8_t>(size)) {
@@ -117,9 +158,20 @@ inline constexpr std::uint32_t kFirstResendSequence = 0xff000000;
 // The sequence of the bad-quality readings that record a source's lost hold.
 inline constexpr std::uint32_t kLostHoldSequence = 0xffffffff;
 
+// The same for a sensor whose object has a gate with another source. The return
+// of a gate does not end this outage.
+inline constexpr std::uint32_t kSeparateOutageSequence = kLostHoldSequence - 1;
+
 inline bool is_outage_reading(const Reading& reading) {
-  return reading.sequence == kLostHoldSequence &&
-         reading.value == Value::from_bad_quality();
+  return reading.sequence >= kSeparateOutageSequence &&
+         reading.value.get_type() == Value::Type::kBadQuality &&
+         !reading.value.is_resent();
+}
+
+// Whether `reading` begins an outage that the return of a gate of its object
+// ends.
+inline bool is_shared_outage_reading(const Reading& reading) {
+  return reading.sequence == kLostHoldSequence && is_outage_reading(reading);
 }
 
 struct ReadingOrder {
@@ -136,7 +188,8 @@ inline Event convert_to_event(const Reading& reading, ObjectIndex receiver) {
           .index = reading.sequence,
           .receiver = receiver,
           .payload = Payload::encode(
-              reading.value.get_type() == Value::Type::kBadQuality
+              reading.value.get_type() == Value::Type::kBadQuality &&
+                      reading.value.is_resent()
                   ? reading.value
                   : reading.value.without_original_time())};
 }

@@ -47,8 +47,9 @@ void append_pages(std::span<Reading> readings, LateRange range,
 }  // namespace
 
 LatePosition compute_position(const Reading& reading) {
+  const Value value = reading.value.without_provenance();
   const auto hash = static_cast<std::uint32_t>(
-      XXH3_64bits_withSeed(&reading.value, sizeof(Value), reading.sequence));
+      XXH3_64bits_withSeed(&value, sizeof(Value), reading.sequence));
   return absl::MakeUint128(reading.time,
                            std::uint64_t{reading.sensor} << 32 | hash);
 }
@@ -102,14 +103,29 @@ absl::StatusOr<std::vector<Reading>> decode_late_block(
 
 bool is_archived_before(const Reading& left, const Reading& right) {
   const auto order = left.get_identity() <=> right.get_identity();
-  return std::is_neq(order)
-             ? std::is_lt(order)
-             : std::memcmp(&left.value, &right.value, sizeof(Value)) < 0;
+  if (std::is_neq(order)) return std::is_lt(order);
+  const Value left_value = left.value.without_provenance();
+  const Value right_value = right.value.without_provenance();
+  return std::memcmp(&left_value, &right_value, sizeof(Value)) < 0;
 }
 
 void sort_distinct_readings(std::vector<Reading>& readings) {
   std::ranges::stable_sort(readings, is_archived_before);
-  readings.erase(std::unique(readings.begin(), readings.end()), readings.end());
+  std::size_t kept_count = 0;
+  for (const Reading& reading : readings) {
+    if (kept_count == 0 ||
+        is_archived_before(readings[kept_count - 1], reading)) {
+      readings[kept_count++] = reading;
+      continue;
+    }
+    Value& kept = readings[kept_count - 1].value;
+    const Provenance first = kept.get_provenance();
+    const Provenance second = reading.value.get_provenance();
+    kept = kept.with_provenance(
+        {std::max(first.source_id, second.source_id),
+         std::max(first.arrival_time, second.arrival_time)});
+  }
+  readings.resize(kept_count);
 }
 
 std::vector<pb::LateBlock> encode_late_pages(std::vector<Reading> readings,

@@ -74,9 +74,11 @@ pb::LateBlock encode_late_block(std::span<const Reading> readings,
 absl::StatusOr<std::vector<Reading>> decode_late_block(
     const pb::LateBlock& block);
 
-// The order in a page: ReadingOrder, and then the bytes of the value.
+// The order in a page: ReadingOrder, and then the bytes of the value without
+// its provenance.
 bool is_archived_before(const Reading& left, const Reading& right);
-// Sorts in that order, and removes equal readings.
+// Sorts in that order, and merges equal readings. Each field of the provenance
+// becomes its maximum, so that the order of merges does not matter.
 void sort_distinct_readings(std::vector<Reading>& readings);
 
 // Halves `range` until no part has over kMaxLatePageReadingCount distinct

@@ -76,6 +76,16 @@ std::vector<Reading> draw_readings(std::size_t count, std::uint64_t seed) {
   return readings;
 }
 
+TEST(LateStoreTest, EqualReadingsKeepTheMaximumOfTheirProvenances) {
+  const auto create_reading = [](Provenance provenance) {
+    return Reading{kSecond, 1, 0, Value().with_provenance(provenance)};
+  };
+  TestVoter voter;
+  voter.append_readings(
+      std::vector{create_reading({7, 1}), create_reading({0, 2})}, 1);
+  EXPECT_TRUE(voter.list_readings() == std::vector{create_reading({7, 2})});
+}
+
 TEST(LateStoreTest, EqualSetsHaveEqualPagesInAnyOrder) {
   std::vector<Reading> readings = draw_readings(120'000, 1);
   TestVoter first;

@@ -265,8 +265,7 @@ void InvariantChecker::verify_history(std::vector<Reading> readings,
     }
     if (reading.value.is_resent()) continue;
     // The record of a lost hold.
-    if (reading.sequence == kLostHoldSequence &&
-        reading.value == Value::from_bad_quality() &&
+    if (is_outage_reading(reading) &&
         is_outage_logged(model_, reading.sensor)) {
       continue;
     }

@@ -6,7 +6,7 @@ from typing import Any
 from checker.plant_edits import get_base_name
 from checker.record import FIRST_SEQUENCE, Identity, Record
 
-_LOST_HOLD_SEQUENCE = 2**32 - 1
+_LOST_HOLD_SEQUENCES = (2**32 - 2, 2**32 - 1)
 
 
 class History:
@@ -71,7 +71,7 @@ class History:
                 if not (is_ignored and sensor in event_sensors):
                     newest = newest_readings[sensor]
                     self.superseding_resends[sensor, time] = (identity, newest)
-            elif sequence != _LOST_HOLD_SEQUENCE:
+            elif sequence not in _LOST_HOLD_SEQUENCES:
                 newest_times[sensor] = measured_time
                 newest_readings[sensor] = identity
                 self.superseding_resends.pop((sensor, time), None)
@@ -81,7 +81,7 @@ class History:
                 self.capacity_changes[sensor.rpartition(":")[0]].append((time, value))
                 self.generated_count += 1
             elif sensor.endswith(":order") or (
-                sequence == _LOST_HOLD_SEQUENCE and expects_lost_holds
+                sequence in _LOST_HOLD_SEQUENCES and expects_lost_holds
             ):
                 self.generated_count += 1
             elif time > begin_time and sequence >= FIRST_SEQUENCE:

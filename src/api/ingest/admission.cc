@@ -7,6 +7,8 @@
 #include <boost/url/pct_string_view.hpp>
 #include <chrono>
 #include <nlohmann/json.hpp>
+#include <set>
+#include <tuple>
 #include <utility>
 
 #include "absl/strings/ascii.h"
@@ -23,6 +25,7 @@
 #include "ingest/timestamp_quota.h"
 #include "late_archive/late_archive.h"
 #include "plant/definition/sensors.h"
+#include "sources/source_id.h"
 
 namespace twinwarp {
 namespace {
@@ -45,6 +48,23 @@ bool is_archivable(const Reading& reading, Admission admission,
 
 bool is_holding_request(const IngestRequest& request) {
   return request.is_holding || request.watermark || request.max_disorder;
+}
+
+// Whether a duplicate of `reading` may be a second event, because its object
+// can complete two jobs within one timestamp.
+bool is_ambiguous_event(const IngestRequest& request, const Reading& reading) {
+  if (request.precision == 1 ||
+      reading.value.get_type() == Value::Type::kBadQuality)
+    return false;
+  const plant::SensorDefinition& sensor =
+      request.plant->sensors[reading.sensor];
+  const Duration cycle_time =
+      request.plant->objects[sensor.object].parameters.process_time.mean;
+  return cycle_time > 0 && cycle_time < request.precision &&
+         (sensor.kind == plant::SensorKind::kVerdict ||
+          (sensor.kind == plant::SensorKind::kCycleComplete &&
+           (reading.value.get_type() == Value::Type::kString ||
+            reading.value.get_number() != 0)));
 }
 
 // Returns kMaxTime if no reading is after `commit_point`.
@@ -146,7 +166,8 @@ struct ReadingAdmission::Submission {
                       .has_refusals = !std::exchange(has_started, true) &&
                                       (!request.refusals.empty() ||
                                        request.has_ignored_values),
-                      .identity = request.identity};
+                      .identity = request.identity,
+                      .is_abandoned = request.is_abandoned};
     batch.check_awaited = request.check_awaited;
     batch.arrival = arrival;
     batch.readings.reserve(slice.size());
@@ -165,7 +186,10 @@ struct ReadingAdmission::Submission {
       result.admissions[slice[index]] = decided.admissions[index];
     for (Resend resend : decided.resends) {
       resend.index = request.indexes[slice[resend.index]];
-      result.resends.push_back(resend);
+      // The batch that asks for resends repeats duplicates.
+      if (reported_resends.emplace(resend.index, resend.time, resend.sequence)
+              .second)
+        result.resends.push_back(resend);
     }
   }
 
@@ -177,6 +201,7 @@ struct ReadingAdmission::Submission {
   // Empty after an error.
   Callback<IngestOutcome> done;
   IngestResult result;
+  std::set<std::tuple<std::uint32_t, Time, std::uint32_t>> reported_resends;
   Quota::Reservation reservation;
   bool is_single_batch = false;
   bool has_started = false;
@@ -448,12 +473,23 @@ void ReadingAdmission::submit_resends(
 
 void ReadingAdmission::finish_submission(
     const std::shared_ptr<Submission>& submission) {
-  const std::vector<Reading>& readings = submission->request.readings;
+  const IngestRequest& request = submission->request;
+  const SourceId source_id = compute_source_id(request.source);
   std::vector<Reading> late_readings;
-  for (std::size_t position = 0; position < readings.size(); ++position) {
-    if (is_archivable(readings[position],
-                      submission->result.admissions[position], start_time_))
-      late_readings.push_back(readings[position]);
+  for (std::size_t position = 0; position < request.readings.size();
+       ++position) {
+    if (!is_archivable(request.readings[position],
+                       submission->result.admissions[position], start_time_))
+      continue;
+    Provenance provenance{source_id};
+    // The sequences of line protocol are occurrence indexes.
+    if (request.identity) {
+      provenance.arrival_time =
+          (request.identity->is_outdated() ? 1 : submission->arrival.time) +
+          static_cast<Time>(position);
+    }
+    Reading& late = late_readings.emplace_back(request.readings[position]);
+    late.value = late.value.with_provenance(provenance);
   }
   const std::size_t late_count = late_readings.size();
   late_archive_->archive_readings(
@@ -497,7 +533,10 @@ IngestOutcome ReadingAdmission::create_outcome(Submission& submission) const {
   std::ranges::stable_sort(outcome.resends, {}, &Resend::index);
   const auto& admissions = submission.result.admissions;
   for (std::size_t position = 0; position < admissions.size(); ++position) {
-    if (is_refusal(admissions[position])) {
+    if (is_refusal(admissions[position]) ||
+        (admissions[position] == Admission::kDuplicate &&
+         is_ambiguous_event(submission.request,
+                            submission.request.readings[position]))) {
       outcome.refusals.push_back(describe_refusal(submission, position));
       if (is_archivable(submission.request.readings[position],
                         admissions[position], start_time_)) {
@@ -552,6 +591,13 @@ Refusal ReadingAdmission::describe_refusal(const Submission& submission,
           fmt::format("a reading with this sensor, time and sequence={} has "
                       "another value",
                       reading.sequence));
+    case Admission::kDuplicate:
+      return create_refusal(
+          RefusalCode::kConflict,
+          fmt::format("an equal event is stored, and a retry cannot be told "
+                      "from a second job, because precision={} exceeds the "
+                      "object's cycle time; use a finer precision",
+                      format_duration(submission.request.precision)));
     case Admission::kTimestampFull:
       return create_refusal(
           RefusalCode::kInvalid,

@@ -42,8 +42,11 @@ struct IngestRequest {
   // As in HttpRequest. Empty for a request that the node itself makes.
   std::optional<std::chrono::steady_clock::time_point> header_time;
   ResendOptions resend_options;
-  // As in IngestBatch.
+  // These two are as in IngestBatch.
   std::optional<pb::RequestIdentity> identity;
+  std::function<bool()> is_abandoned;
+  // Of the timestamps, if the readings have no sequences.
+  Duration precision = 1;
   // The source sends watermarks in other requests.
   bool is_holding = false;
   // Its sender awaits another request with these readings, whose refusals

@@ -107,6 +107,22 @@ absl::StatusOr<WriteOptions> parse_options(const HttpRequest& request) {
                  .key_prefix = std::move(key_prefix)}};
 }
 
+// Telegraf takes timestamps only from good values, so a node that has been bad
+// since its start has Go's zero time. Such a reading gets `time`, or that of
+// the sensor's next line if that is earlier.
+void replace_zero_times(std::vector<ReadingBatch::Entry>& entries, Time time) {
+  std::map<SensorIndex, Reading*> undated;
+  for (ReadingBatch::Entry& entry : entries) {
+    Reading& reading = entry.reading;
+    if (reading.time < 0 && reading.value == Value::from_bad_quality()) {
+      reading.time = time;
+      undated[reading.sensor] = &reading;
+    } else if (const auto earlier = undated.extract(reading.sensor)) {
+      earlier.mapped()->time = std::min(time, reading.time);
+    }
+  }
+}
+
 IngestRequest create_ingest_request(const plant::PlantDefinition& plant,
                                     DecodedLines lines,
                                     const WriteOptions& options) {
@@ -115,7 +131,12 @@ IngestRequest create_ingest_request(const plant::PlantDefinition& plant,
       // Telegraf gives a change of quality the timestamp of the last value.
       .resend_options = {.resends_late_states = options.resends_late_states,
                          .resends_quality_changes = true,
-                         .is_ordered_by_arrival = true}};
+                         .is_ordered_by_arrival = true},
+      .precision = options.format.precision};
+  replace_zero_times(lines.batch.entries,
+                     std::min(lines.heartbeat_time.value_or(kMaxTime),
+                              options.format.arrival_time) -
+                         options.max_disorder.value_or(0));
   std::ranges::stable_sort(
       lines.batch.entries, {}, [](const ReadingBatch::Entry& entry) {
         return std::pair(entry.reading.time, entry.reading.sensor);
@@ -232,6 +253,7 @@ void submit_write(ApiContext& context, WriteEndpoint& endpoint,
   parsed.request.identity = endpoint.heartbeats.record_request(
       options.source, parsed.request.heartbeat_time,
       options.format.arrival_time);
+  parsed.request.is_abandoned = responder.get_client()->is_cancelled;
   context.admission.submit_request(
       std::move(parsed.request),
       [&context, responder, ignored_count = parsed.ignored.get_total_count()](

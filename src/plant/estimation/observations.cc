@@ -271,7 +271,7 @@ ObservationRecord& update_observations(Step& step) {
 void observe_fault(Step& step, const Reading& reading) {
   step.upsert_record<FaultSignalRecord>(reading.sensor) = {
       .is_good = reading.value.get_type() != Value::Type::kBadQuality,
-      .is_outage = is_outage_reading(reading)};
+      .is_outage = is_shared_outage_reading(reading)};
   if (!is_fault_sensor(step, reading.sensor)) return;
   ObservationRecord& record = update_observations(step);
   const bool was_reporting =

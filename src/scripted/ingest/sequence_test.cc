@@ -24,6 +24,7 @@ class SequenceTest : public ClusterFixture {
       const std::vector<Reading>& later_readings = {}) {
     IngestBatch batch{.resend_options = {.resends_quality_changes = true,
                                          .is_ordered_by_arrival = true}};
+    batch.is_abandoned = [this] { return is_abandoned_; };
     pb::RequestIdentity& identity = batch.identity.emplace();
     if (heartbeat_time) identity.set_heartbeat_time(*heartbeat_time);
     for (const char symbol : symbols) {
@@ -53,10 +54,20 @@ class SequenceTest : public ClusterFixture {
   }
 
   Time get_value_time() const { return time_; }
+  void close_connections() { is_abandoned_ = true; }
 
  private:
   Time time_ = 0;
+  bool is_abandoned_ = false;
 };
+
+TEST_F(SequenceTest, AnAbandonedRequestRestoresNoState) {
+  write_symbols(kStateSensor, "1");
+  write_symbols(kStateSensor, "0");
+  close_connections();
+  write_symbols(kStateSensor, "1");
+  EXPECT_EQ(export_symbols(kStateSensor), "10");
+}
 
 TEST_F(SequenceTest, ContinuesAfterAFailoverAndFindsSealedDuplicates) {
   write_symbols(kStateSensor, "01");

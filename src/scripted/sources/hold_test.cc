@@ -38,6 +38,20 @@ class HoldTest : public SourceFixture {
   }
 };
 
+TEST_F(HoldTest, ADeathIsVoidOnlyAfterAValueOfAnotherSource) {
+  ScriptedCluster& cluster = start_cluster();
+  const Time known_time = cluster.get_time() - 1;
+  send_gate_reading();
+  const Reading death{cluster.get_time(), kGateSensor, 0,
+                      Value::from_bad_quality().with_original_time(known_time)};
+  for (const auto& [source, expected] :
+       {std::pair("other", Admission::kDuplicate),
+        {"gateway", Admission::kAccepted}}) {
+    const auto result = write_batch(2, {.source = source, .readings = {death}});
+    EXPECT_EQ(result.value().admissions.at(0), expected);
+  }
+}
+
 TEST_F(HoldTest, ASourceThatAdvancesBehindWallClockKeepsItsHold) {
   ScriptedCluster& cluster = start_cluster();
   send_heartbeat();

@@ -174,6 +174,41 @@ def test_run_of_several_batches_is_stored_once_and_in_order(start_cluster):
     assert [value for *_, value in readings] == values
 
 
+def test_equal_pulse_is_refused_if_the_precision_exceeds_the_cycle(start_cluster):
+    plant = create_case_plant()
+    for station in plant["objects"][1:-1]:
+        station["cycle_time"] = "500ms"
+    cluster = start_cluster(plant=plant, node_count=1)
+    second = get_future_time(20 * SECOND) // SECOND
+    body = f"two_pulses value=0 {second}\ntwo_pulses value=1 {second}".encode()
+    target = "/api/v2/write?precision=s"
+    assert cluster.send_until_decided("POST", target, body).status == 204
+    (refusal,) = cluster.send_until_decided("POST", target, body).json["refused"]
+    assert (refusal["index"], refusal["code"]) == (1, "conflict")
+    assert "precision=1s" in refusal["message"]
+
+
+def test_refuses_a_unit_other_than_that_of_the_sensor(start_cluster):
+    sensor = {"name": "weld.current", "object": "weld", "kind": "analog", "unit": "kA"}
+    cluster = start_cluster(plant=INGEST_PLANT | {"sensors": [sensor]}, node_count=1)
+    value_time = get_future_time(20 * SECOND)
+    texts = enumerate(("7500 A", "7.5 KA"), value_time)
+    body = "".join(f'weld current="{text}" {time_ns}\n' for time_ns, text in texts)
+    response = cluster.send_until_decided("POST", "/api/v2/write", body.encode())
+    (refusal,) = response.json["refused"]
+    assert (refusal["index"], refusal["code"]) == (0, "invalid")
+    assert 'unit="kA"' in refusal["message"]
+
+
+def test_bad_quality_with_the_zero_time_of_go_is_current(start_cluster):
+    cluster = start_cluster("--lateness=4s", plant=INGEST_PLANT, node_count=1)
+    start_time = time.time_ns()
+    body = b'opcua,sensor=weld.fault Quality="Bad" -6795364578871345152'
+    assert cluster.send_until_decided("POST", "/api/v2/write", body).status == 204
+    readings = export_readings(cluster, start_time - SECOND, time.time_ns())
+    assert [(sensor, value) for sensor, _, value in readings] == [("weld.fault", None)]
+
+
 def test_heartbeat_without_readings_outdates_a_delayed_copy(start_cluster):
     cluster = start_cluster(plant=INGEST_PLANT, node_count=1)
     value_time = get_future_time(4 * SECOND)

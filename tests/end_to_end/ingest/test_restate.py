@@ -120,6 +120,21 @@ def test_without_late_readings_it_equals_the_route_across_an_edit(start_cluster)
         assert report[scope]["job_count"] > 0
 
 
+def test_late_lines_of_one_timestamp_keep_their_order(start_cluster):
+    api = ApiClient(start_cluster(plant=PLANT, node_count=1))
+    begin = time.time_ns()
+    api.cluster.wait_for_commit(begin + 3 * STEP)
+    # The values of the jam arrive in two requests.
+    for fields in (["fault=1", "fault=0", "jam=1"], ["jam=0"]):
+        body = "\n".join(f"weld {field} {begin + STEP}" for field in fields).encode()
+        response = api.cluster.send_until_decided("POST", "/api/v2/write", body)
+        assert response.status == 422
+    report = restate_interval(api, begin, begin + 3 * STEP, "--object", "weld")
+    assert report["late_reading_count"] == 4
+    assert report["object"]["down_share"] == 0
+    assert report["warnings"] == []
+
+
 def test_gate_without_a_reading_in_a_forwarded_outage_stays_closed(start_cluster):
     objects, sensors = [], []
     for name in ("running", "stopped"):

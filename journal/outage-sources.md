@@ -1,0 +1,37 @@
+# Outages name their sources
+
+**Problem.** The bad quality that marks an outage did not say whose outage it was, nor did a late reading say who had sent it.
+The model ended all marks of an object together, and `restate` all marks of an LP and time. Both made unobserved time count as observed.
+
+**Rule.** Only the source of an outage ends it. Each stored value binds its sensor to a source, and a close marks like a lost hold.
+
+## Where the source is stored
+
+Only the chosen options were built.
+
+| Question | Chosen | Rejected | Why |
+|---|---|---|---|
+| Marks and late readings | A 32-bit hash of the name, in the unused bytes of the value | A record for each late request | It would be a second kind of entry for the archive's export, merges and backups. |
+| The model | The primary gives a mark another sequence if a gate of its object has another source | The model compares the hashes | States and digests would then depend on a field that the JSON export lacks, so `simulate` could not reproduce them. |
+| Late values of one timestamp | Their arrival time, in the same bytes | Sequences by position | A retry that is split differently would get other sequences, and so repeat pulses. |
+
+The archive's identity ignores both fields. Equal readings keep the maximum of each, so equal sets still have equal pages.
+A text has no unused bytes. It counts as a reading of the source that its sensor's mark names.
+
+## An incomplete buffer
+
+These two gateways forward the same bytes after an outage of 20 s: five pulses in the last 5 s.
+
+| Gateway | Truth |
+|---|---|
+| Its station stood for 15 s | 5 jobs, all observed |
+| Its ring buffer dropped 15 s | 20 jobs |
+
+Pulses alone cannot decide that, so `restate` takes the first reading and names the interval in `warnings`.
+A sampled value in the buffer decides it, since it continues during a stop. An analog value with a deadband then errs toward unobserved.
+
+## Limits
+
+- A gap in the middle of a buffer is not detected.
+- A backup lacks the sources of sensors. After a restore, a gate's return ends the outage of its object's `fault` sensor, whichever source that had.
+- A writer without a hold that stops without `DELETE` is not missed. One that reports only changes sends nothing whether it or its station has stopped.
