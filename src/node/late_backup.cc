@@ -207,9 +207,11 @@ absl::StatusOr<std::size_t> copy_late_blocks(Storage& storage,
 }
 
 absl::Status restore_late_readings(
-    const fs::path& backup_directory, Time end_time,
+    const fs::path& backup_directory, Time floor, Time end_time,
     const std::function<absl::Status(WriteBatch)>& write_durably) {
   const LatePageFiles files(backup_directory);
+  const LateRange first_root = LateRange::create_around(
+      get_first_position(std::max<Time>(floor, 0)), LateRange::kRootLevel);
   const LateRange last_root = LateRange::create_around(
       get_first_position(end_time), LateRange::kRootLevel);
   TWINWARP_ASSIGN_OR_RETURN(const std::set<std::string> keys,
@@ -217,6 +219,7 @@ absl::Status restore_late_readings(
   for (const std::string& key : keys) {
     const LateRange range = LateBlockId::parse_key(key).range;
     if (range.begin >= get_first_position(end_time + 1)) break;
+    if (range.begin < first_root.begin) continue;
     TWINWARP_ASSIGN_OR_RETURN(std::vector<Reading> readings,
                               files.read_page(key));
     std::erase_if(readings, [&](const Reading& reading) {

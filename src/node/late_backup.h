@@ -23,9 +23,10 @@ absl::Status back_up_late_readings(
 absl::StatusOr<std::size_t> copy_late_blocks(
     Storage& storage, const std::filesystem::path& backup_directory);
 
-// Writes a voter's copy of the readings through `end_time`.
+// Writes a voter's copy of the readings through `end_time`, without the pages
+// that have expired at the retention floor `floor`.
 absl::Status restore_late_readings(
-    const std::filesystem::path& backup_directory, Time end_time,
+    const std::filesystem::path& backup_directory, Time floor, Time end_time,
     const std::function<absl::Status(WriteBatch)>& write_durably);
 
 }  // namespace twinwarp

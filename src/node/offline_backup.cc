@@ -87,6 +87,9 @@ BackupArchive describe_disks(const OfflineHistory& history,
 
 absl::Status fetch_offline_entry(OfflineHistory& history, LpIndex lp,
                                  pb::BackupFile::Entry& entry) {
+  if (!boost::icl::contains(history.get_retained_times(), entry.end_time()) ||
+      boost::icl::contains(history.get_missing_times(lp), entry.end_time()))
+    return absl::OutOfRangeError("no disk has this history");
   TWINWARP_ASSIGN_OR_RETURN(SegmentCopy copy,
                             history.read_segment_at(lp, entry.end_time()));
   const SegmentLayout layout = history.get_layout();
@@ -97,11 +100,19 @@ absl::Status fetch_offline_entry(OfflineHistory& history, LpIndex lp,
   return absl::OkStatus();
 }
 
+// Compares them at the last time from `first_time` on whose files are intact.
 absl::Status check_equal_digests(OfflineHistory& history,
-                                 const BackupArchive& archive) {
-  const Time time = archive.interval.last_time;
-  TWINWARP_ASSIGN_OR_RETURN(const std::uint64_t expected,
-                            compute_backup_digest(archive, time));
+                                 const BackupArchive& archive,
+                                 Time first_time) {
+  Time time = archive.interval.last_time;
+  absl::StatusOr<std::uint64_t> stored_digest;
+  while (absl::IsDataLoss(
+      (stored_digest = compute_backup_digest(archive, time)).status())) {
+    time -= archive.genesis.settings().segment_duration();
+    if (time < std::max(first_time, archive.interval.first_time))
+      return absl::OkStatus();
+  }
+  TWINWARP_ASSIGN_OR_RETURN(const std::uint64_t expected, stored_digest);
   std::uint64_t digest = 0;
   for (LpIndex lp = 0; lp < archive.lp_count; ++lp) {
     TWINWARP_ASSIGN_OR_RETURN(const LpState state,
@@ -112,6 +123,26 @@ absl::Status check_equal_digests(OfflineHistory& history,
              ? absl::OkStatus()
              : create_divergence_error(
                    archive, "their digests differ at " + format_time(time));
+}
+
+BackupCopier create_offline_copier(OfflineHistory& history,
+                                   const BackupArchive& cluster,
+                                   const RecordCopier& copy_records = {}) {
+  return {{std::bind_front(fetch_offline_entry, std::ref(history))},
+          cluster,
+          copy_records};
+}
+
+// Reads all files, because the disks may be erased for the restore that
+// follows.
+absl::Status repair_all_files(OfflineHistory& history, BackupArchive& archive) {
+  BackupCopier copier = create_offline_copier(history, archive);
+  absl::Status status;
+  archive.next_verified_index = 0;
+  do {
+    status = copier.repair_files(archive);
+  } while (status.ok() && archive.next_verified_index != 0);
+  return status;
 }
 
 // Fails with kNotFound if there is neither a backup nor a complete time.
@@ -128,10 +159,7 @@ absl::StatusOr<BackupArchive> copy_complete_times(
         "\"{}\" has segments but no manifest.json; use a new directory",
         directory.string()));
   }
-  BackupCopier copier({[&history](LpIndex lp, pb::BackupFile::Entry& entry) {
-                        return fetch_offline_entry(history, lp, entry);
-                      }},
-                      cluster, copy_records);
+  BackupCopier copier = create_offline_copier(history, cluster, copy_records);
   for (const auto& times : history.find_complete_times()) {
     const Time first_time = boost::icl::first(times);
     const Time last_time = boost::icl::last(times);
@@ -141,7 +169,8 @@ absl::StatusOr<BackupArchive> copy_complete_times(
     } else if (last_time <= archive->interval.last_time) {
       continue;
     } else if (first_time <= archive->interval.last_time) {
-      TWINWARP_RETURN_IF_ERROR(check_equal_digests(history, *archive));
+      TWINWARP_RETURN_IF_ERROR(
+          check_equal_digests(history, *archive, first_time));
     } else {
       archive->begin_interval(first_time);
     }
@@ -171,13 +200,15 @@ std::vector<OfflineBackup::MissingHistory> list_missing_history(
 }
 
 std::vector<NodeIndex> list_absent_nodes(const OfflineHistory& history) {
-  const NodeIndex node_count = std::max<NodeIndex>(
-      history.get_genesis().node_count(),
-      history.get_control_state().configuration().members_size());
+  std::set<NodeIndex> members;
+  for (NodeIndex node = 0; node < history.get_genesis().node_count(); ++node)
+    members.insert(node);
+  for (const pb::Member& member :
+       history.get_control_state().configuration().members())
+    members.insert(member.index());
   std::vector<NodeIndex> nodes;
-  for (NodeIndex node = 0; node < node_count; ++node) {
-    if (!history.get_nodes().contains(node)) nodes.push_back(node);
-  }
+  std::ranges::set_difference(members, history.get_nodes(),
+                              std::back_inserter(nodes));
   return nodes;
 }
 
@@ -313,6 +344,7 @@ absl::StatusOr<OfflineBackup> back_up_stopped_nodes(
     copy_records(*archive);
     TWINWARP_RETURN_IF_ERROR(archive->write_manifest());
   }
+  TWINWARP_RETURN_IF_ERROR(repair_all_files(history, *archive));
   TWINWARP_RETURN_IF_ERROR(record_status.value());
   backup.archive = *std::move(archive);
   return backup;

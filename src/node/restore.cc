@@ -18,6 +18,7 @@
 #include "model/model_version.h"
 #include "node/backup.h"
 #include "node/backup_reader.h"
+#include "node/credentials.h"
 #include "node/genesis.h"
 #include "node/late_backup.h"
 #include "node/secrets.h"
@@ -222,10 +223,11 @@ pb::Readings create_gap_readings(const Model& model, const Segment& tail,
 class HistoryWriter {
  public:
   HistoryWriter(const BackupArchive& archive, BackupInterval interval,
-                const Model& model)
+                Time floor, const Model& model)
       : archive_(archive),
         layout_(archive.get_layout()),
         interval_(interval),
+        floor_(floor),
         time_(interval.last_time),
         model_(model) {
     log_.set_epoch(kRestoredEpoch);
@@ -242,7 +244,7 @@ class HistoryWriter {
         }));
     if (is_voter) {
       TWINWARP_RETURN_IF_ERROR(restore_late_readings(
-          archive_.directory, time_,
+          archive_.directory, floor_, time_,
           std::bind_front(&HistoryWriter::write_durably, this)));
     }
     TableStore table(*storage_);
@@ -252,12 +254,18 @@ class HistoryWriter {
                                                  return write_durably({});
                                                }));
     SegmentStore segments(*storage_);
-    const auto [first_index, last_index] =
-        layout_.find_index_range(interval_.first_time, time_);
+    TWINWARP_ASSIGN_OR_RETURN(const auto first_indexes,
+                              find_first_indexes(lps));
+    const SegmentIndex last_index =
+        layout_.find_index_range(time_, time_).second;
+    SegmentIndex first_index = last_index;
+    for (const auto& [lp, index] : first_indexes)
+      first_index = std::min(first_index, index);
     for (SegmentIndex index = first_index; index <= last_index; ++index) {
       for (const LpIndex lp : lps) {
         const SegmentId id = {lp, index};
-        if (contains_segment(layout_, interval_, id)) {
+        if (index >= first_indexes.at(lp) &&
+            contains_segment(layout_, interval_, id)) {
           TWINWARP_RETURN_IF_ERROR(write_segment(id, segments));
         }
       }
@@ -276,10 +284,37 @@ class HistoryWriter {
     pb::BackupFile::Entry entry;
   };
 
-  absl::Status write_segment(SegmentId id, SegmentStore& segments) {
+  absl::Status load_file(SegmentId id) {
     if (file_.index() != id.index || !file_.entries().contains(id.lp)) {
       TWINWARP_ASSIGN_OR_RETURN(file_, files_.read_segments(id));
     }
+    return absl::OkStatus();
+  }
+
+  // Returns, by LP, the index of the entry that has its oldest retained
+  // segment. That may be a span which begins earlier.
+  absl::StatusOr<std::map<LpIndex, SegmentIndex>> find_first_indexes(
+      std::vector<LpIndex> lps) {
+    const Time time = std::clamp(floor_, interval_.first_time, time_);
+    std::map<LpIndex, SegmentIndex> indexes;
+    for (SegmentIndex index = layout_.find_index_range(time, time).second;
+         !lps.empty(); --index) {
+      for (const LpIndex lp : lps) {
+        const SegmentId id = {lp, index};
+        if (id > layout_.find_segment(lp, time)) continue;
+        TWINWARP_RETURN_IF_ERROR(load_file(id));
+        if (id == layout_.find_segment(lp, interval_.first_time) ||
+            !(*file_.mutable_entries())[lp].segment().empty()) {
+          indexes[lp] = index;
+        }
+      }
+      std::erase_if(lps, [&](LpIndex lp) { return indexes.contains(lp); });
+    }
+    return indexes;
+  }
+
+  absl::Status write_segment(SegmentId id, SegmentStore& segments) {
+    TWINWARP_RETURN_IF_ERROR(load_file(id));
     pb::BackupFile::Entry& entry = (*file_.mutable_entries())[id.lp];
     const auto span = spans_.find(id.lp);
     const bool is_in_span =
@@ -331,6 +366,8 @@ class HistoryWriter {
   const BackupArchive& archive_;
   const SegmentLayout layout_;
   const BackupInterval interval_;
+  // The history before it has expired.
+  const Time floor_;
   const Time time_;
   const Model& model_;
   // Each is stored once its last segment is known.
@@ -343,14 +380,17 @@ class HistoryWriter {
   std::unique_ptr<DiskStorage> storage_;
 };
 
+Time get_records_time(const BackupArchive& archive) {
+  return std::max<Time>(archive.records_time, archive.genesis.start_time());
+}
+
 void print_record_warnings(const BackupArchive& archive, Time restored_time) {
   if (archive.records_time < restored_time) {
     fmt::print(stderr,
                "warning: the backup may lack the tokens, revocations, audit "
                "entries, late readings and series claims after {}, because its "
                "last run could not copy them\n",
-               format_time(std::max<Time>(archive.records_time,
-                                          archive.genesis.start_time())));
+               format_time(get_records_time(archive)));
   }
   for (const std::string& name : archive.table_files) {
     if (fs::exists(archive.directory / name)) continue;
@@ -359,6 +399,33 @@ void print_record_warnings(const BackupArchive& archive, Time restored_time) {
                "cluster lacks those tokens, revocations or audit entries\n",
                name);
   }
+}
+
+void print_token_warning(const BackupArchive& archive,
+                         const ClusterConfig& config) {
+  if (!config.credentials_directory) return;
+  TokenFile file =
+      read_token_file(*config.credentials_directory).value_or(TokenFile());
+  file.authority_id =
+      compute_authority_id(*config.credentials_directory).value_or("");
+  TokenTable tokens;
+  tokens.set_file(std::move(file));
+  // restore_node has read the same file.
+  read_table_backup(archive.directory, /*is_voter=*/false,
+                    [&](const pb::TableRows& rows) {
+                      for (const pb::TableRow& row : rows.rows())
+                        tokens.merge_row(row);
+                      return absl::OkStatus();
+                    })
+      .IgnoreError();
+  std::vector<std::string> names;
+  for (const Token& token : tokens.list_tokens()) names.push_back(token.name);
+  fmt::print(stderr,
+             "warning: the restored cluster accepts the tokens [{}]; revoke "
+             "again any that was revoked after {}, "
+             "or first extend the backup from a surviving disk with `backup "
+             "--data-dir`\n",
+             fmt::join(names, ", "), format_time(get_records_time(archive)));
 }
 
 }  // namespace
@@ -370,8 +437,12 @@ absl::Status restore_node(const BackupArchive& archive,
   TWINWARP_ASSIGN_OR_RETURN(const BackupInterval interval,
                             select_interval(archive, options));
   const Time time = interval.last_time;
-  const pb::Settings settings =
+  pb::Settings settings =
       choose_restored_settings(archive, interval, options, config.settings);
+  // The cluster would delete the earlier history at once, and its disks need
+  // not have space for it.
+  const Time floor = get_retention_floor(settings, time);
+  if (floor > interval.first_time) settings.set_retention_floor(floor);
   TWINWARP_ASSIGN_OR_RETURN(const PartitionedModel model,
                             load_compatible_model(archive, time, settings));
   const fs::path& data_directory = config.nodes[node].data_directory;
@@ -404,7 +475,7 @@ absl::Status restore_node(const BackupArchive& archive,
   const fs::path temporary = data_directory / "restoring";
   fs::remove_all(temporary);
   absl::Status status =
-      HistoryWriter(archive, interval, *model.model)
+      HistoryWriter(archive, interval, floor, *model.model)
           .write_database(temporary,
                           list_replica_lps(state.configuration(), node),
                           is_voter, std::move(batch));
@@ -419,6 +490,7 @@ void print_restore_warnings(const BackupArchive& archive,
   print_gap_warnings(archive);
   const BackupInterval interval = select_interval(archive, options).value();
   print_record_warnings(archive, interval.last_time);
+  print_token_warning(archive, config);
   const pb::Settings settings =
       choose_restored_settings(archive, interval, options, config.settings);
   const Time floor = get_retention_floor(settings, interval.last_time);

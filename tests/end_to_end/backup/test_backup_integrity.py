@@ -282,3 +282,19 @@ def test_catch_up_history_keeps_its_size(start_cluster, tmp_path):
     run_twinwarp("verify", "--url", cluster.url, "--from", times[1])
     cluster.stop()
     assert measure_bytes(cluster.directory / "data") < max_bytes
+
+
+def test_restore_reads_no_expired_history(start_cluster, tmp_path):
+    options = ("--initial-downtime=10m", "--segment-duration=1s")
+    cluster = start_cluster(*options, OPTIONS[-1], plant=PLANT, node_count=1)
+    cluster.wait_for_commit(time.time_ns())
+    create_backup(cluster, tmp_path)
+    run_twinwarp("cluster", "set", "--url", cluster.url, "--retention=3m")
+    cluster.wait_for_commit(time.time_ns())
+    _, last_time = create_backup(cluster, tmp_path)
+    interval = (last_time - 120 * SECOND, last_time)
+    (tmp_path / "segments/packs/0-0").unlink()
+
+    restored = start_cluster(backup=tmp_path, node_count=1)
+
+    assert read_history(restored, *interval) == read_history(cluster, *interval)

@@ -115,6 +115,17 @@ def test_three_voters_are_destroyed(killed, start_cluster, tmp_path):
     killed.check_restored_history(start_cluster, backup, interval)
 
 
+def test_lost_files_of_an_extended_backup_are_copied_again(
+    killed, start_cluster, tmp_path
+):
+    backup = tmp_path / "backup"
+    run_offline_backup([killed.root], backup)
+    shutil.rmtree(backup / "segments")
+    result = json.loads(run_offline_backup([killed.root], backup).stdout)
+    (interval,) = list_intervals(result)
+    killed.check_restored_history(start_cluster, backup, interval)
+
+
 def test_lost_segments_are_named(killed, start_cluster, tmp_path):
     disks = killed.copy_disks(tmp_path)
     for directory in tmp_path.glob("node-*/database/segments/3"):
