@@ -130,7 +130,7 @@ class ClusterUpgrade {
     return first_program;
   }
 
-  // Returns kUnavailable until the cluster commits on the new program. A node
+  // Returns kUnavailable until an epoch is active on the new program. A node
   // that misses its request switches when one that has switched connects.
   absl::Status advance_switch() {
     const Time request_time = SystemClock().get_monotonic_time();
@@ -157,13 +157,13 @@ class ClusterUpgrade {
                               client.request_json("GET", "/v1/status"));
     if (status.at("awaited_nodes").empty()) {
       if (status.at("confirmed") == true &&
-          wait_for_commit_advance(client, kSecond).ok())
+          client.request_json("GET", "/v1/commit").ok())
         return absl::OkStatus();
     } else {
       TWINWARP_RETURN_IF_ERROR(declare_absent_nodes_lost(
           client, status.at("awaited_nodes"), switched_nodes.size()));
     }
-    return absl::UnavailableError("the commit point does not advance");
+    return absl::UnavailableError("no epoch has started on the new program");
   }
 
   // A cold start awaits every disk, because any two may be old. That of a

@@ -157,6 +157,17 @@ def test_nodes_follow_the_one_that_has_switched(installation):
     installation.verify_history()
 
 
+def test_upgrade_succeeds_while_a_source_holds_the_commit_point(installation):
+    installation.install_program()
+    watermark = time.time_ns()
+    body = {"source": "silent", "watermark": watermark, "readings": []}
+    installation.cluster.send_until_decided("POST", "/v1/readings", body)
+    result = installation.run_upgrade()
+    assert result.returncode == 0, result.stderr
+    (source,) = installation.cluster.get_json("/v1/status")["sources"]
+    assert source["state"] != "expired"
+
+
 def test_absent_machines_are_declared_lost_together(start_cluster, tmp_path):
     """The register awaits the voter, and only the recovery the other machine."""
     installation = Installation(start_cluster(node_count=6), tmp_path / "twinwarp")
