@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 #include <utility>
 
+#include "absl/strings/numbers.h"
 #include "api/access/access_service.h"
 #include "api/ingest/readings_parser.h"
 #include "api/orders/inventory_routes.h"
@@ -122,7 +123,8 @@ absl::Status create_outdated_tokens_error() {
       "this node has yet to copy the tokens of the control nodes");
 }
 
-// Ends a streamed response once its Attachment is destroyed or `token` revoked.
+// Ends a streamed response once its Attachment is destroyed, or `token` may
+// have been revoked.
 void guard_chunk_source(HttpResponse& response,
                         const std::weak_ptr<Attachment>& weak_attachment,
                         const SharedToken& token) {
@@ -134,6 +136,8 @@ void guard_chunk_source(HttpResponse& response,
         if (!attachment) return done(create_detached_error());
         if (attachment->context.access.is_revoked(token))
           return done(absl::UnauthenticatedError("the token has been revoked"));
+        if (token && !attachment->context.access.has_current_tokens())
+          return done(create_outdated_tokens_error());
         source(std::move(done));
       };
 }
@@ -174,16 +178,29 @@ class ApiServer::Implementation : public RequestDispatcher {
   std::variant<RequestPolicy, HttpResponse> validate_headers(
       HttpRequest& request) override {
     const Route* const route = find_route(request);
+    bool is_token_unknown = false;
+    const auto find_token = [&](std::string_view secret) {
+      SharedToken token = options.find_token(secret);
+      is_token_unknown = !token && !options.is_token_revoked(secret);
+      return token;
+    };
     std::optional<HttpResponse> refusal =
         options.find_token
             ? check_token(request, route != nullptr ? route->role : Role::kAny,
-                          options.find_token)
+                          find_token)
             : check_same_origin(request);
-    // The token may be one that was added while this node was absent.
-    if (refusal && refusal->status == 401 &&
-        request.find_header("authorization") && is_ready() &&
-        !attachment->context.access.has_current_tokens()) {
-      refusal = create_error_response(create_outdated_tokens_error());
+    if (is_token_unknown && may_lack_tokens(route)) {
+      refusal = create_error_response(absl::UnavailableError(
+          "this node does not know the token, and has yet to copy the tokens "
+          "of the control nodes"));
+    }
+    if (std::size_t size = 0;
+        !refusal && route != nullptr &&
+        absl::SimpleAtoi(
+            std::string(request.find_header("content-length").value_or("")),
+            &size) &&
+        size > route->max_body_bytes) {
+      record_refusal(*route, request, 413);
     }
     if (!refusal && route == nullptr) refusal = refuse_unknown_route(request);
     if (!refusal)
@@ -234,6 +251,8 @@ class ApiServer::Implementation : public RequestDispatcher {
       status = attachment ? handle_guarded_request(attachment->context, *route,
                                                    request, responder)
                           : handle_detached_request(*route, request, responder);
+    } else {
+      record_refusal(*route, request, 400);
     }
     if (!status.ok()) responder.send_error(status);
   }
@@ -260,6 +279,20 @@ class ApiServer::Implementation : public RequestDispatcher {
                         responder.send_response(create_response());
                         return absl::OkStatus();
                       }});
+  }
+
+  // Whether a token may have been added while this node was absent. The routes
+  // of a node without a cluster are for the tokens of its file.
+  bool may_lack_tokens(const Route* route) const {
+    if (!attachment) return route == nullptr;
+    return !is_ready() || !attachment->context.access.has_current_tokens();
+  }
+
+  // For a refusal that precedes the request's admission.
+  void record_refusal(const Route& route, const HttpRequest& request,
+                      int status) const {
+    if (attachment && route.is_audited())
+      attachment->context.access.record_request(request, status);
   }
 
   // Only the request that creates the cluster has an audit log when it ends.

@@ -31,6 +31,10 @@ struct ApiServerOptions {
   // If unset, no token is needed, `host` must be a loopback address, and
   // requests for other host names or from other origins are refused.
   TokenLookup find_token;
+  // Tells a revoked token from one that this node may have missed.
+  std::function<bool(std::string_view secret)> is_token_revoked = [](auto) {
+    return false;
+  };
   // See HttpServer::limit_body_quotas.
   std::size_t max_body_quota_bytes = SIZE_MAX;
 };

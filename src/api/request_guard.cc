@@ -22,11 +22,15 @@ RequestCheck create_request_check(const ApiContext& context,
                                   const HttpRequest& request) {
   const Duration earlier_duration = get_suspended_duration(context);
   return [&context, earlier_duration, is_cancelled = request.is_cancelled,
+          token = request.token,
           arrival_age = context.service.get_max_request_age()] {
     if (is_cancelled()) {
       return absl::UnavailableError(
           "the client has closed or half-closed its connection");
     }
+    // Its repetition gets 401.
+    if (context.access.is_revoked(token))
+      return absl::UnavailableError("the token has been revoked");
     return check_request_age(
         context.service,
         arrival_age + get_suspended_duration(context) - earlier_duration);

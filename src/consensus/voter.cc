@@ -72,6 +72,7 @@ Voter::Voter(const NodeContext& context, SteadyClock read_steady_time)
         for (const NodeIndex peer : list_awaited_peers())
           awaited.add_nodes(peer);
         if (awaited.nodes().empty()) return reply(absl::NotFoundError(""));
+        *awaited.mutable_members() = control_state_.configuration().members();
         reply(awaited);
       });
   messenger.register_receiver<pb::LostVoterNotice>(

@@ -19,6 +19,7 @@
 #include "placement/primary_selection.h"
 #include "placement/terms.h"
 #include "placement/zones.h"
+#include "sources/hold_owners.h"
 #include "sources/hold_registrar.h"
 
 namespace twinwarp {
@@ -178,6 +179,9 @@ void Coordinator::issue_fence(const pb::CommandFenceRequest& request,
                               Callback<pb::CommandFence> reply) {
   pb::CommandFence fence = fences_.issue_fence();
   if (!request.has_closed_source()) return reply(fence);
+  if (!may_change_hold(proposer_.get_state(), request.closed_source(),
+                       request.areas()))
+    return reply(create_hold_owner_error(request.closed_source()));
   if (may_evicted_node_acknowledge(request.closed_source())) {
     return reply(absl::AbortedError(
         "an evicted node may still acknowledge the source's watermarks"));

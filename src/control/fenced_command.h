@@ -19,6 +19,7 @@ inline pb::CommandFenceRequest create_fence_request(
     const pb::CloseSourceRequest& request) {
   pb::CommandFenceRequest fence_request;
   fence_request.set_closed_source(request.source());
+  *fence_request.mutable_areas() = request.areas();
   return fence_request;
 }
 

@@ -40,8 +40,11 @@ enum class Audit : std::uint8_t {
   // It fails unless the voters have stored the entry and confirmed the token.
   kBeforeHandler,
   // If they do not respond, it proceeds once this node has stored the entry,
-  // because it may be what ends the outage.
+  // because it may be what ends the outage. Its token needs a valid lease, or
+  // the rows of a majority of the voters.
   kDespiteOutage,
+  // The same without that need, for a request to this node's process.
+  kDespiteIsolation,
   // For readings, and for a request that modifies nothing.
   kNone,
 };

@@ -232,6 +232,14 @@ bool has_matching_key(const CertifiedKey& key) {
          X509_check_private_key(certificate.get(), private_key.get()) == 1;
 }
 
+absl::StatusOr<std::string> get_public_key(const std::string& certificate) {
+  const Certificate parsed = parse_certificate(certificate);
+  if (!parsed) return get_openssl_error("read the certificate");
+  const ASN1_BIT_STRING* const bits = X509_get0_pubkey_bitstr(parsed.get());
+  const unsigned char* const data = ASN1_STRING_get0_data(bits);
+  return std::string(data, data + ASN1_STRING_length(bits));
+}
+
 absl::StatusOr<Time> get_expiry_time(const std::string& certificate) {
   const Certificate parsed = parse_certificate(certificate);
   std::tm fields{};

@@ -34,6 +34,9 @@ bool is_certificate_valid_for(const std::string& certificate,
 
 bool has_matching_key(const CertifiedKey& key);
 
+// Returns the bits of the certificate's public key, which a renewal keeps.
+absl::StatusOr<std::string> get_public_key(const std::string& certificate);
+
 // Returns the end of the validity period, limited to the range of Time.
 absl::StatusOr<Time> get_expiry_time(const std::string& certificate);
 

@@ -7,9 +7,11 @@
 #include <nlohmann/json.hpp>
 #include <thread>
 
+#include "absl/strings/match.h"
 #include "base/files.h"
 #include "base/retry_policy.h"
 #include "base/system_clock.h"
+#include "cluster/timeouts.h"
 #include "cluster/voter_set.h"
 #include "node/credentials.h"
 #include "node/genesis.h"
@@ -168,6 +170,22 @@ absl::Status adopt_pending_genesis(const pb::Genesis& pending,
       "an interrupted `cluster init` began cluster {:016x} with another plant "
       "or configuration; repeat it with those, or empty each node's data_dir",
       pending.cluster_id()));
+}
+
+absl::Status check_lost_node(HttpClient& client, NodeIndex node,
+                             Duration timeout) {
+  const absl::Status status = retry_until_available(
+      [&] {
+        return client
+            .request_json("PUT",
+                          fmt::format("/v1/nodes/{}/lost?dry_run=1", node))
+            .status();
+      },
+      timeout);
+  // The nodes of an earlier release refuse the parameter.
+  return absl::StrContains(status.message(), "unknown query parameter")
+             ? absl::OkStatus()
+             : status;
 }
 
 }  // namespace
@@ -336,6 +354,21 @@ absl::StatusOr<nlohmann::json> change_cluster_settings(
 }
 
 absl::StatusOr<ZoneMap> fetch_zones(HttpClient& client) {
+  ZoneMap zones;
+  const absl::Status outcome = retry_until_available(
+      [&]() -> absl::Status {
+        TWINWARP_ASSIGN_OR_RETURN(const json status,
+                                  client.request_json("GET", "/v1/status"));
+        if (!status.contains("zones"))
+          return absl::UnimplementedError("an earlier release");
+        if (status["zones"].is_null())
+          return absl::UnavailableError("no voter has named the members");
+        status["zones"].get_to(zones);
+        return absl::OkStatus();
+      },
+      kRequestTimeout);
+  if (outcome.ok()) return zones;
+  // The node's file may be outdated, so it is the second choice.
   TWINWARP_ASSIGN_OR_RETURN(const json node,
                             client.request_json("GET", "/v1/node"));
   return node.value("zones", ZoneMap());
@@ -362,6 +395,10 @@ absl::Status declare_nodes_lost(HttpClient& client,
                       "nodes, or one zone",
                       fmt::join(distinct_nodes, ", ")));
     }
+  }
+  if (distinct_nodes.size() > 1) {
+    for (const NodeIndex node : distinct_nodes)
+      TWINWARP_RETURN_IF_ERROR(check_lost_node(client, node, timeout));
   }
   // The register may need all of the declarations before it can record one.
   const std::uint64_t command_id = generate_random_id();

@@ -202,6 +202,15 @@ absl::StatusOr<FileDescriptor> lock_credentials(const fs::path& directory) {
   return lock_directory(directory, kTimeoutMs);
 }
 
+absl::StatusOr<std::string> compute_authority_id(const fs::path& directory) {
+  const fs::path path = directory / kAuthorityFile;
+  TWINWARP_ASSIGN_OR_RETURN(const std::string certificate, read_file(path));
+  TWINWARP_ASSIGN_OR_RETURN(
+      const std::string key,
+      add_field_name(get_public_key(certificate), path.string()));
+  return compute_sha256(key);
+}
+
 absl::StatusOr<TokenFile> read_token_file(const fs::path& directory) {
   const fs::path path = directory / kTokenHashesFile;
   TWINWARP_ASSIGN_OR_RETURN(json document, read_json_file(path));

@@ -33,6 +33,10 @@ absl::Status check_node_files(const TlsFiles& files, const std::string& host);
 absl::StatusOr<FileDescriptor> lock_credentials(
     const std::filesystem::path& directory);
 
+// See TokenFile::authority_id.
+absl::StatusOr<std::string> compute_authority_id(
+    const std::filesystem::path& directory);
+
 // These address token-hashes.json.
 absl::StatusOr<TokenFile> read_token_file(
     const std::filesystem::path& directory);

@@ -88,12 +88,17 @@ class NodeProcess {
     options.find_token = [this](std::string_view secret) {
       return tokens_.find_token(compute_sha256(secret));
     };
+    options.is_token_revoked = [this](std::string_view secret) {
+      return tokens_.is_revoked(compute_sha256(secret));
+    };
     return options;
   }
 
   absl::Status load_tokens() {
     if (const auto& directory = config_.credentials_directory) {
       TWINWARP_ASSIGN_OR_RETURN(TokenFile file, read_token_file(*directory));
+      TWINWARP_ASSIGN_OR_RETURN(file.authority_id,
+                                compute_authority_id(*directory));
       tokens_.set_file(std::move(file));
     }
     return absl::OkStatus();

@@ -126,11 +126,14 @@ absl::Status declare_lost(TwinNode& twin, const HttpRequest& request,
   TWINWARP_ASSIGN_OR_RETURN(
       const auto command_id,
       parse_integer_parameter(request, "command_id", 0, UINT64_MAX));
+  TWINWARP_ASSIGN_OR_RETURN(const auto dry_run,
+                            parse_integer_parameter(request, "dry_run", 0, 1));
   return change_node(twin, request, [&](TwinService& service, NodeIndex node) {
-    service.declare_lost(
-        node,
-        respond_with_status(responder, absl::StatusCode::kInvalidArgument),
-        command_id.value_or(0), responder.get_client()->check_awaited);
+    const StatusCallback done =
+        respond_with_status(responder, absl::StatusCode::kInvalidArgument);
+    if (dry_run == 1U) return service.check_lost_node(node, done);
+    service.declare_lost(node, done, command_id.value_or(0),
+                         responder.get_client()->check_awaited);
   });
 }
 
@@ -165,7 +168,7 @@ void add_operator_routes(Router& router, NodeIndex index, const ZoneMap& zones,
                     .max_body_bytes = kMaxGenesisBytes,
                     .confirmation = Confirmation::kNone,
                     .allows_late_execution = true,
-                    .audit = Audit::kDespiteOutage,
+                    .audit = Audit::kDespiteIsolation,
                     .handler = bind_twin(create_cluster)});
   router.add_route({.method = "GET",
                     .pattern = "/v1/cluster/pending",
@@ -185,7 +188,7 @@ void add_operator_routes(Router& router, NodeIndex index, const ZoneMap& zones,
   }
   router.add_route({.method = "PUT",
                     .pattern = "/v1/nodes/{index}/lost",
-                    .query_parameters = {"command_id"},
+                    .query_parameters = {"command_id", "dry_run"},
                     .confirmation = Confirmation::kNone,
                     .audit = Audit::kDespiteOutage,
                     .handler = bind_twin(declare_lost)});

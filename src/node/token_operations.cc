@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
-#include "cluster/settings.h"
 #include "node/cluster_operations.h"
 #include "node/credentials.h"
 #include "node/secrets.h"
@@ -73,10 +72,10 @@ class TokenClient {
       return absl::UnavailableError(
           fmt::format("node {} belongs to no cluster", node));
     }
-    if (state.value("format_version", 0U) == kFormatVersion)
+    if (state.value("format_version", 0U) >= kFirstFormatWithTable)
       return absl::OkStatus();
     return absl::FailedPreconditionError(fmt::format(
-        "node {} runs another release; upgrade it, or use --offline", node));
+        "node {} runs an earlier release; upgrade it, or use --offline", node));
   }
 
   const TokenCommand& command_;
@@ -87,6 +86,27 @@ class TokenClient {
 absl::Status create_duplicate_error(const std::string& name) {
   return absl::AlreadyExistsError(
       fmt::format("token \"{}\" exists already", name));
+}
+
+// Also adds the hashes that the cluster has for `name` to the revoked ones of
+// `file`, which a restore needs.
+absl::Status revoke_in_cluster(const TokenCommand& command,
+                               const std::string& name, TokenFile& file) {
+  TokenClient client(command, name);
+  TWINWARP_ASSIGN_OR_RETURN(const ClientResponse response,
+                            client.send_request("GET", "/v1/tokens"));
+  const auto listing = nlohmann::json::parse(response.body);
+  for (const nlohmann::json& token : listing.at("tokens")) {
+    if (token.at("name") == name)
+      file.revoked_hashes.insert(token.at("sha256").get<std::string>());
+  }
+  const auto token = std::ranges::find(file.tokens, name, &Token::name);
+  return client
+      .send_request(
+          "DELETE",
+          "/v1/tokens/" + name +
+              (token != file.tokens.end() ? "?sha256=" + token->sha256 : ""))
+      .status();
 }
 
 }  // namespace
@@ -142,25 +162,28 @@ absl::Status revoke_token(const TokenCommand& command,
   const auto token = std::ranges::find(file.tokens, name, &Token::name);
   const bool is_in_file = token != file.tokens.end();
   if (!command.is_offline) {
-    absl::Status status =
-        TokenClient(command, name)
-            .send_request("DELETE",
-                          "/v1/tokens/" + name +
-                              (is_in_file ? "?sha256=" + token->sha256 : ""))
-            .status();
+    absl::Status status = revoke_in_cluster(command, name, file);
     if (absl::IsDeadlineExceeded(status)) {
       return absl::DeadlineExceededError(
           fmt::format("the token may still be valid; repeat this command, or "
                       "use --offline if no cluster runs: {}",
                       std::string(status.message())));
     }
-    if (!status.ok() || !is_in_file) return status;
+    TWINWARP_RETURN_IF_ERROR(status);
   } else if (!is_in_file) {
     return absl::NotFoundError(
         fmt::format("token \"{}\" is not in token-hashes.json", name));
+  } else if (token->role == Role::kAdmin &&
+             std::ranges::count(file.tokens, Role::kAdmin, &Token::role) == 1) {
+    return absl::AlreadyExistsError(
+        fmt::format("\"{}\" is the only token with role=admin in "
+                    "token-hashes.json; add another one first",
+                    name));
   }
-  file.revoked_hashes.insert(token->sha256);
-  file.tokens.erase(token);
+  if (is_in_file) {
+    file.revoked_hashes.insert(token->sha256);
+    file.tokens.erase(token);
+  }
   return write_token_file(directory, file);
 }
 

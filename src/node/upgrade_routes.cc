@@ -31,7 +31,7 @@ void add_upgrade_routes(Router& router, boost::asio::io_context& io_context,
                       .query_parameters = {"id"},
                       .confirmation = Confirmation::kNone,
                       .allows_late_execution = true,
-                      .audit = Audit::kDespiteOutage,
+                      .audit = Audit::kDespiteIsolation,
                       .handler = std::move(handler)});
   };
   add_route("GET", [&](HttpRequest& request, const Responder& responder) {

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "cluster/timeouts.h"
+#include "sources/hold_owners.h"
 #include "sources/source_table.h"
 
 namespace twinwarp {
@@ -59,6 +60,7 @@ void HoldRegistrar::register_source(const pb::HoldRequest::Entry& entry,
     return done(get_source_version());
   // At another source_version, the known hold may have followed a close.
   if (!is_ahead && is_hold_known(source) &&
+      has_same_areas(renewals_.at(source).areas, entry.areas()) &&
       arrival.source_version == view_.source_version &&
       !must_store_watermark(source, entry.decided_time())) {
     record_renewal(source);
@@ -66,7 +68,7 @@ void HoldRegistrar::register_source(const pb::HoldRequest::Entry& entry,
   }
   const auto pending =
       std::make_shared<Callback<std::uint64_t>>(std::move(done));
-  const auto handle_reply = [this, source, pending,
+  const auto handle_reply = [this, source, pending, areas = entry.areas(),
                              decided_time = entry.decided_time(),
                              request_time = context_.get_running_time(),
                              suspended_duration = get_suspended_duration()](
@@ -74,6 +76,11 @@ void HoldRegistrar::register_source(const pb::HoldRequest::Entry& entry,
     const Callback<std::uint64_t> done = std::exchange(*pending, nullptr);
     if (!done) return;
     if (!reply.ok()) return done(reply.status());
+    for (const pb::HoldRequest::Entry& forbidden : reply->forbidden_entries()) {
+      if (forbidden.source() == source &&
+          has_same_areas(forbidden.areas(), areas))
+        return done(create_hold_owner_error(source));
+    }
     if (std::ranges::count(reply->refused_sources(), source) > 0) {
       return done(absl::ResourceExhaustedError(fmt::format(
           "source \"{}\" cannot hold the commit point: {} sources already do",
@@ -100,6 +107,7 @@ void HoldRegistrar::register_source(const pb::HoldRequest::Entry& entry,
       renewals_[source].stored_watermark = decided_time;
       renewals_[source].suspended_duration = suspended_duration;
       renewals_[source].request_time = request_time;
+      renewals_[source].areas = areas;
       record_renewal(source);
     }
     done(reply->source_version());

@@ -77,6 +77,8 @@ class HoldRegistrar {
     Duration suspended_duration = 0;
     // The running time then.
     Time request_time = kInfinitePast;
+    // Those of that entry.
+    pb::AreaSet areas;
   };
 
   void record_renewal(const std::string& source);

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "rpc/message_codec.h"
+#include "table/table_keys.h"
 
 namespace twinwarp {
 namespace {
@@ -11,7 +12,6 @@ namespace {
 constexpr char kOutboxRowPrefix = 'U';
 constexpr Duration kOutboxWriteTimeout = 2500 * kMillisecond;
 constexpr Duration kOutboxRetryDelay = 100 * kMillisecond;
-constexpr std::uint32_t kFirstFormatWithTable = 5;
 
 }  // namespace
 

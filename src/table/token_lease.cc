@@ -1,8 +1,11 @@
 #include "table/token_lease.h"
 
 #include <algorithm>
+#include <array>
 #include <memory>
 
+#include "cluster/voter_set.h"
+#include "placement/placement.h"
 #include "placement/tree.h"
 #include "rpc/hedged_call.h"
 #include "rpc/retry.h"
@@ -32,10 +35,10 @@ absl::Status create_lease_error() {
 
 }  // namespace
 
-pb::TableRows read_token_rows(TableStore& store) {
+pb::TableRows read_token_rows(TableStore& store, char prefix) {
   pb::TableRows rows;
-  const std::string end = get_prefix_end(kTokenRowPrefix);
-  for (std::string begin = {kTokenRowPrefix}; begin != end;) {
+  const std::string end = get_prefix_end(prefix);
+  for (std::string begin = {prefix}; begin != end;) {
     const pb::TableWindow window = store.read_window(begin, end);
     rows.mutable_rows()->MergeFrom(window.rows());
     begin = window.end();
@@ -148,8 +151,8 @@ void TokenLease::call_parents(const std::vector<PeerRoute>& parents,
 
 void TokenLease::copy_from_voters(const StatusCallback& done) {
   // publish_rows does not know a node before it is a member.
-  const bool is_member = std::cmp_less(
-      twin_.get_node_index(), twin_.get_configuration().members_size());
+  const bool is_member =
+      find_member(twin_.get_configuration(), twin_.get_node_index()) != nullptr;
   const Time expiry_time =
       is_member ? clock_.get_monotonic_time() + kHeldLeaseDuration : kMinTime;
   table_.copy_rows({kTokenRowPrefix}, get_prefix_end(kTokenRowPrefix),
@@ -171,21 +174,39 @@ void TokenLease::renew_periodically() {
   borrow_lease(schedule_renewal);
 }
 
+void TokenLease::copy_token_row(const std::string& sha256,
+                                const StatusCallback& done) {
+  pb::TableRead read;
+  read.set_begin(kTokenRowPrefix + sha256);
+  read.set_end(read.begin() + '\0');
+  const VoterSet voters(twin_.get_genesis());
+  // Of the failures and of the successes. Only one can reach the quorum size.
+  const auto counts = std::make_shared<std::array<std::uint32_t, 2>>();
+  for (const NodeIndex voter : voters) {
+    twin_.get_messenger().call_peer<pb::TableWindow>(
+        voter, Lane::kLive, read, kLeaseRenewalInterval,
+        [=, this](const absl::StatusOr<pb::TableWindow>& window) {
+          if (window.ok()) table_.get_store().merge_rows(window->rows());
+          if (++counts->at(window.ok() ? 1 : 0) == voters.get_quorum_size())
+            done(window.status());
+        });
+  }
+}
+
 void TokenLease::publish_rows(const pb::TableRows& rows, Duration max_wait,
                               const StatusCallback& done) {
   table_.write_rows(
       rows, kTokenWriteTimeout, [=, this](const absl::Status& status) {
         if (!status.ok()) return done(status);
         // The write has confirmed these members.
-        const auto node_count =
-            static_cast<NodeIndex>(twin_.get_configuration().members_size());
-        const auto pending_count = std::make_shared<NodeIndex>(node_count);
+        const auto& members = twin_.get_configuration().members();
+        const auto pending_count = std::make_shared<int>(members.size());
         table_.get_tasks().schedule_timer(max_wait, [pending_count, done] {
           if (std::exchange(*pending_count, 0) > 0) done(absl::OkStatus());
         });
-        for (NodeIndex node = 0; node < node_count; ++node) {
+        for (const pb::Member& member : members) {
           table_.send_rows(
-              node, rows, kTokenLeaseDuration,
+              member.index(), rows, kTokenLeaseDuration,
               [pending_count, done](const absl::Status& sent) {
                 if (sent.ok() && *pending_count > 0 && --*pending_count == 0)
                   done(absl::OkStatus());

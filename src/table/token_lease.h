@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "rpc/call_batcher.h"
+#include "table/table_keys.h"
 #include "table/voter_table.h"
 
 namespace twinwarp {
@@ -13,7 +14,7 @@ namespace twinwarp {
 // that does not respond.
 inline constexpr Duration kTokenLeaseDuration = 20 * kSecond;
 
-pb::TableRows read_token_rows(TableStore& store);
+pb::TableRows read_token_rows(TableStore& store, char prefix = kTokenRowPrefix);
 
 // Keeps the token rows of one node's TableStore current. The lease passes down
 // the commit trees, so the voters' work does not grow with the cluster.
@@ -30,6 +31,10 @@ class TokenLease {
   // Afterwards this node has every change that had returned before the call.
   // Concurrent calls, also those of a subtree, share one copy.
   void renew_lease(const StatusCallback& done);
+
+  // Copies the row of one token from a majority of the voters, which need no
+  // coordinator for that. Only their old disks can hide a revocation.
+  void copy_token_row(const std::string& sha256, const StatusCallback& done);
 
   // Writes `rows` to the voters and sends them to all nodes. Succeeds once each
   // node has them, or `max_wait` has passed.

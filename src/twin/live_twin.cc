@@ -130,10 +130,12 @@ void LiveTwin::submit_readings(IngestBatch batch, Callback<IngestResult> done) {
 }
 
 void LiveTwin::close_source(std::string source, StatusCallback done,
-                            RequestCheck check_awaited) {
+                            RequestCheck check_awaited,
+                            const std::set<std::string>& areas) {
   source_reports_.forget_source(source);
   pb::CloseSourceRequest request;
   request.set_source(std::move(source));
+  request.mutable_areas()->mutable_names()->Add(areas.begin(), areas.end());
   send_command(request, std::move(done), std::move(check_awaited));
 }
 
@@ -266,6 +268,15 @@ void LiveTwin::set_drained(NodeIndex node, bool is_drained, StatusCallback done,
       std::move(check_awaited));
 }
 
+void LiveTwin::check_lost_node(NodeIndex node, StatusCallback done) {
+  if (node >=
+      std::max(context_.get_member_count(), context_.configured_node_count)) {
+    return done(absl::NotFoundError(
+        fmt::format("node {} is not a member of the cluster", node)));
+  }
+  check_node_absent(context_, node, std::move(done));
+}
+
 void LiveTwin::declare_lost(NodeIndex node, StatusCallback done,
                             std::uint64_t command_id,
                             RequestCheck check_awaited) {
@@ -305,8 +316,11 @@ void LiveTwin::send_own_status(const absl::Status& error,
   send_hedged_call<pb::AwaitedPeers>(
       context_.messenger, voters, pb::AwaitedPeersRequest(),
       kStatusTimeout / 15, [status, done](const auto& awaited) mutable {
-        if (awaited.ok())
+        if (awaited.ok()) {
           *status.mutable_awaited_nodes() = awaited->reply.nodes();
+          *status.mutable_stored_configuration()->mutable_members() =
+              awaited->reply.members();
+        }
         done(std::move(status));
       });
 }

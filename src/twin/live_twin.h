@@ -75,7 +75,8 @@ class LiveTwin : public TwinService {
   }
   MemoryAccount& get_memory_account() override { return state_.memory; }
   void close_source(std::string source, StatusCallback done,
-                    RequestCheck check_awaited) override;
+                    RequestCheck check_awaited,
+                    const std::set<std::string>& areas) override;
   void get_commit_point(Callback<Time> done) override;
   void confirm_epoch(std::uint64_t epoch, StatusCallback done) override {
     commit_reader_.confirm_epoch(epoch, std::move(done));
@@ -93,6 +94,7 @@ class LiveTwin : public TwinService {
                        RequestCheck check_awaited) override;
   void set_drained(NodeIndex node, bool is_drained, StatusCallback done,
                    RequestCheck check_awaited) override;
+  void check_lost_node(NodeIndex node, StatusCallback done) override;
   void declare_lost(NodeIndex node, StatusCallback done,
                     std::uint64_t command_id,
                     RequestCheck check_awaited) override;

@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <functional>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -117,8 +118,10 @@ class TwinService {
   // Keeps the hold of `source` while it repeats a request that this node could
   // not take.
   virtual void report_refusal(const std::string& source) = 0;
+  // `areas` are those of the request's token; see sources/hold_owners.h.
   virtual void close_source(std::string source, StatusCallback done,
-                            RequestCheck check_awaited = absl::OkStatus) = 0;
+                            RequestCheck check_awaited = absl::OkStatus,
+                            const std::set<std::string>& areas = {}) = 0;
 
   // Linearizable. Succeeds only if this node has every switch and every change
   // of the settings that was acknowledged before the call.
@@ -163,6 +166,9 @@ class TwinService {
   // Moves all LPs off `node`, or allows them back.
   virtual void set_drained(NodeIndex node, bool is_drained, StatusCallback done,
                            RequestCheck check_awaited = absl::OkStatus) = 0;
+
+  // Fails like declare_lost if `node` responds or is unknown. Changes nothing.
+  virtual void check_lost_node(NodeIndex node, StatusCallback done) = 0;
 
   // Lets recovery continue without the absent `node`, which then counts as a
   // fault. Fails with kFailedPrecondition if it responds. After a power cut,

@@ -15,7 +15,8 @@ namespace twinwarp {
 namespace {
 
 constexpr Duration kAuditWriteTimeout = 2500 * kMillisecond;
-// For Audit::kDespiteOutage.
+constexpr Duration kClusterTimePollInterval = 20 * kMillisecond;
+// For a request that tolerates an outage.
 constexpr Duration kMaxAuditWait = 250 * kMillisecond;
 // Covers an outage that an operator has to end.
 constexpr Duration kAuditStatusTimeout = 10 * kMinute;
@@ -89,6 +90,17 @@ void AccessService::admit_request(
     const std::function<void(const Responder&)>& handle) {
   if (is_revoked(request.token))
     return responder.send_response(create_unknown_token_response());
+  // This node's own clock may be wrong, and so hide the entry from its
+  // interval.
+  if (route.is_audited() && route.audit == Audit::kBeforeHandler &&
+      !twin_.get_cluster_time().ok()) {
+    return await_cluster_time(
+        [=, this, &route, &request](const absl::Status& status) {
+          if (!status.ok()) return responder.send_error(status);
+          admit_request(route, request, responder, handle);
+        },
+        kAuditWriteTimeout);
+  }
   std::optional<PendingEntry> pending;
   Responder recording_responder = responder;
   if (route.is_audited()) {
@@ -97,15 +109,20 @@ void AccessService::admit_request(
         responder.add_status_listener(lifetime_.guard_callback(
             std::bind_front(&AccessService::record_status, this, *pending)));
   }
-  const bool tolerates_outage = route.audit == Audit::kDespiteOutage;
+  const bool tolerates_outage = route.audit == Audit::kDespiteOutage ||
+                                route.audit == Audit::kDespiteIsolation;
   // Of the write and the renewal; 0 once the request is decided.
   const auto step_count =
       std::make_shared<int>((pending ? 1 : 0) + (request.token ? 1 : 0));
-  const auto decide = [=, this,
-                       token = request.token](const absl::Status& status) {
+  const auto decide = [=, this, token = request.token,
+                       needs_majority =
+                           pending && route.audit == Audit::kDespiteOutage](
+                          const absl::Status& status) {
     if (std::exchange(*step_count, 0) == 0) return;
     if (is_revoked(token))
       return recording_responder.send_response(create_unknown_token_response());
+    if (needs_majority && !has_current_tokens())
+      return confirm_token(token, recording_responder, handle);
     if (status.ok() || tolerates_outage) return handle(recording_responder);
     recording_responder.send_error(absl::UnavailableError(
         fmt::format("the control nodes must {} first: {}",
@@ -131,6 +148,32 @@ void AccessService::admit_request(
   if (pending) write_entry(*pending, kAuditWriteTimeout, finish_step);
   if (!request.token) return;
   pending ? lease_->renew_lease(finish_step) : lease_->await_lease(finish_step);
+}
+
+void AccessService::confirm_token(
+    const SharedToken& token, const Responder& responder,
+    const std::function<void(const Responder&)>& handle) {
+  lease_->copy_token_row(token->sha256, [=, this](const absl::Status& status) {
+    if (is_revoked(token))
+      return responder.send_response(create_unknown_token_response());
+    if (status.ok()) return handle(responder);
+    responder.send_error(absl::UnavailableError(fmt::format(
+        "a majority of the control nodes must confirm the token first: {}",
+        std::string(status.message()))));
+  });
+}
+
+void AccessService::await_cluster_time(const StatusCallback& done,
+                                       Duration timeout) {
+  const absl::Status status = twin_.get_cluster_time().status();
+  if (status.ok() || timeout <= 0) return done(status);
+  table_.get_tasks().schedule_timer(kClusterTimePollInterval, [=, this] {
+    await_cluster_time(done, timeout - kClusterTimePollInterval);
+  });
+}
+
+std::string AccessService::create_unique_key(char prefix) {
+  return encode_key(prefix, {incarnation_, ++entry_count_});
 }
 
 void AccessService::record_request(const HttpRequest& request, int status) {

@@ -35,13 +35,17 @@ class AccessService {
   bool needs_admission(const Route& route, const HttpRequest& request) const;
 
   // Either answers through `responder`, or calls `handle` with the responder
-  // that the handler must use.
+  // that the handler must use. `handle` must keep `request` alive.
   void admit_request(const Route& route, const HttpRequest& request,
                      const Responder& responder,
                      const std::function<void(const Responder&)>& handle);
 
-  // For a request that arrived before the cluster existed.
+  // For a request that arrived before the cluster existed, or that was refused
+  // before its admission.
   void record_request(const HttpRequest& request, int status);
+
+  // For a row of the voters' table.
+  std::string create_unique_key(char prefix);
 
  private:
   struct PendingEntry {
@@ -51,6 +55,9 @@ class AccessService {
     pb::AuditEntry entry;
   };
 
+  void confirm_token(const SharedToken& token, const Responder& responder,
+                     const std::function<void(const Responder&)>& handle);
+  void await_cluster_time(const StatusCallback& done, Duration timeout);
   PendingEntry create_entry(const HttpRequest& request);
   void write_entry(const PendingEntry& pending, Duration timeout,
                    const StatusCallback& done);

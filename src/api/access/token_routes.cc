@@ -1,7 +1,10 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <random>
 
+#include "absl/strings/str_join.h"
+#include "absl/strings/str_split.h"
 #include "api/access/access_service.h"
 #include "api/routes.h"
 #include "http/request_parsing.h"
@@ -12,6 +15,9 @@ namespace {
 
 // A node that misses a new token gets it once it is reachable again.
 constexpr Duration kMaxGrantWait = kSecond;
+constexpr Duration kIntentWriteTimeout = 2500 * kMillisecond;
+constexpr int kIntentAttemptCount = 5;
+constexpr Duration kMaxIntentRetryDelay = 200 * kMillisecond;
 // Bounds the rows that each node compares with the voters.
 constexpr std::size_t kMaxValidTokenCount = 10'000;
 
@@ -93,6 +99,77 @@ absl::Status put_token(ApiContext& context, HttpRequest& request,
   return absl::OkStatus();
 }
 
+bool has_other_admin_token(const TokenTable& tokens,
+                           const std::set<std::string>& hashes) {
+  return std::ranges::any_of(tokens.list_tokens(), [&](const Token& token) {
+    return token.role == Role::kAdmin && !hashes.contains(token.sha256);
+  });
+}
+
+// Includes those of requests that have ended without an outcome.
+std::set<std::string> list_intended_revocations(TableStore& store) {
+  std::set<std::string> hashes;
+  const pb::TableRows intents = read_token_rows(store, kRevocationIntentPrefix);
+  for (const pb::TableRow& intent : intents.rows())
+    hashes.merge(std::set<std::string>(absl::StrSplit(intent.value(), ' ')));
+  return hashes;
+}
+
+// Writes the intent to revoke `hashes`, and then reads all intents. Of two
+// concurrent requests at least one so sees the other. Succeeds if an admin
+// token remains, and otherwise withdraws the intent.
+void reserve_admin_revocation(const ApiContext& context,
+                              const std::set<std::string>& hashes,
+                              const StatusCallback& done) {
+  VoterTable& table = context.access.get_table();
+  pb::TableRows rows;
+  pb::TableRow& intent = *rows.add_rows();
+  intent.set_key(context.access.create_unique_key(kRevocationIntentPrefix));
+  intent.set_value(absl::StrJoin(hashes, " "));
+  const auto check_intents =
+      [=, &table, tokens = context.access.get_tokens()](absl::Status status) {
+        if (status.ok() &&
+            !has_other_admin_token(
+                *tokens, list_intended_revocations(table.get_store()))) {
+          status = absl::AlreadyExistsError(
+              "each other token with role=admin has a concurrent or undecided "
+              "revocation; "
+              "repeat this request, or add another one first");
+        }
+        if (status.ok()) return done(status);
+        pb::TableRows withdrawal = rows;
+        withdrawal.mutable_rows(0)->set_version(1);
+        withdrawal.mutable_rows(0)->clear_value();
+        table.write_rows(withdrawal, kIntentWriteTimeout,
+                         [done, status](const absl::Status&) { done(status); });
+      };
+  table.write_rows(rows, kIntentWriteTimeout,
+                   [&table, check_intents](const absl::Status& status) {
+                     if (!status.ok()) return check_intents(status);
+                     table.copy_rows({kRevocationIntentPrefix},
+                                     get_prefix_end(kRevocationIntentPrefix),
+                                     check_intents);
+                   });
+}
+
+// Concurrent requests may both withdraw, so each repeats after a random delay.
+void reserve_with_retries(const ApiContext& context,
+                          const std::set<std::string>& hashes,
+                          int attempt_count, const StatusCallback& done) {
+  reserve_admin_revocation(
+      context, hashes, [=, &context](const absl::Status& status) {
+        if (!absl::IsAlreadyExists(status) || attempt_count == 1)
+          return done(status);
+        std::random_device random;
+        context.access.get_table().get_tasks().schedule_timer(
+            std::uniform_int_distribution<Duration>(
+                0, kMaxIntentRetryDelay)(random),
+            [=, &context] {
+              reserve_with_retries(context, hashes, attempt_count - 1, done);
+            });
+      });
+}
+
 absl::Status delete_token(ApiContext& context, HttpRequest& request,
                           const Responder& responder) {
   TWINWARP_ASSIGN_OR_RETURN(TokenTable* const tokens, get_token_table(context));
@@ -112,9 +189,7 @@ absl::Status delete_token(ApiContext& context, HttpRequest& request,
     return absl::NotFoundError(
         fmt::format("token \"{}\" does not exist", name));
   }
-  if (std::ranges::none_of(tokens->list_tokens(), [&](const Token& token) {
-        return token.role == Role::kAdmin && !hashes.contains(token.sha256);
-      })) {
+  if (!has_other_admin_token(*tokens, hashes)) {
     return absl::AlreadyExistsError(fmt::format(
         "\"{}\" is the only token with role=admin; add another one first",
         name));
@@ -122,7 +197,19 @@ absl::Status delete_token(ApiContext& context, HttpRequest& request,
   pb::TableRows rows;
   for (const std::string& sha256 : hashes)
     *rows.add_rows() = TokenTable::create_revocation_row(name, sha256);
-  publish_tokens(context, rows, kTokenLeaseDuration, responder, 204);
+  const auto revoke_tokens = [&context, rows,
+                              responder](const absl::Status& status) {
+    if (!status.ok()) return responder.send_error(status);
+    publish_tokens(context, rows, kTokenLeaseDuration, responder, 204);
+  };
+  const bool has_admin_token =
+      std::ranges::any_of(hashes, [tokens](const std::string& sha256) {
+        const SharedToken token = tokens->find_token(sha256);
+        return token && token->role == Role::kAdmin;
+      });
+  has_admin_token ? reserve_with_retries(context, hashes, kIntentAttemptCount,
+                                         revoke_tokens)
+                  : revoke_tokens(absl::OkStatus());
   return absl::OkStatus();
 }
 

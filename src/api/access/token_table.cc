@@ -117,7 +117,9 @@ void TokenTable::merge_row(const pb::TableRow& row) {
 void TokenTable::add_granted_token(const std::string& sha256,
                                    const pb::TokenRecord& record) {
   const std::optional<Role> role = find_token_role(record.role());
-  if (!role || record.credentials_id() != file_.credentials_id) return;
+  const std::string& id = record.credentials_id();
+  if (!role || (id != file_.credentials_id && id != file_.get_grant_id()))
+    return;
   add_token({.name = record.name(),
              .role = *role,
              .sha256 = sha256,
@@ -159,7 +161,7 @@ pb::TableRow TokenTable::create_grant_row(const Token& token) const {
   record.set_name(token.name);
   record.set_role(std::string(get_role_name(token.role)));
   record.mutable_areas()->Add(token.areas.begin(), token.areas.end());
-  record.set_credentials_id(file_.credentials_id);
+  record.set_credentials_id(file_.get_grant_id());
   return create_token_row(token.sha256, kGrantedTokenVersion, record);
 }
 

@@ -19,6 +19,13 @@ struct TokenFile {
   std::string credentials_id;
   std::vector<Token> tokens;
   std::set<std::string> revoked_hashes;
+  // Not in the file. In place of an empty credentials_id, it is the ID of new
+  // grants.
+  std::string authority_id = {};
+
+  const std::string& get_grant_id() const {
+    return credentials_id.empty() ? authority_id : credentials_id;
+  }
 };
 
 absl::Status validate_token_name(const std::string& name);

@@ -6,6 +6,7 @@
 #include <memory>
 #include <nlohmann/json.hpp>
 
+#include "api/access/area_effects.h"
 #include "api/access/area_limit.h"
 #include "api/admin/sustainability.h"
 #include "api/routes.h"
@@ -107,11 +108,6 @@ void submit_changes_at(ApiContext& context, const RecentChanges& recent,
 
 void submit_changes(ApiContext& context, const RecentChanges& recent,
                     LiveChange change, const Responder& responder) {
-  if (const absl::Status status = check_area_limit(
-          responder.get_client()->token, *change.plant, change.readings);
-      !status.ok()) {
-    return responder.send_error(status);
-  }
   if (const std::optional<Time> time = change.time) {
     return submit_changes_at(context, recent, std::move(change), responder,
                              *time);
@@ -122,6 +118,24 @@ void submit_changes(ApiContext& context, const RecentChanges& recent,
         submit_changes_at(context, recent, std::move(change), responder,
                           now + kDefaultChangeDelay);
       }));
+}
+
+// For the requests that an ingest token may send.
+void submit_within_areas(ApiContext& context, LiveChange change,
+                         const Responder& responder) {
+  const SharedToken& token = responder.get_client()->token;
+  const auto recent = std::make_shared<PendingChanges>();
+  if (!has_area_limit(token))
+    return submit_changes(context, recent, std::move(change), responder);
+  if (const absl::Status status =
+          check_area_limit(token, *change.plant, change.readings);
+      !status.ok())
+    return responder.send_error(status);
+  check_area_effects(context, token, change.plant, change.readings,
+                     [=, &context](const absl::Status& status) {
+                       if (!status.ok()) return responder.send_error(status);
+                       submit_changes(context, recent, change, responder);
+                     });
 }
 
 // Submits `change` if the twin sustains it on top of the current parameters.
@@ -209,28 +223,29 @@ void submit_inventory(ApiContext& context, const SharedPlantVersion& version,
                       std::optional<Time> time, std::vector<Reading> readings,
                       std::vector<std::uint32_t> indexes,
                       const Responder& responder) {
-  submit_changes(context, std::make_shared<PendingChanges>(),
-                 {version->share_definition(), time, std::move(readings),
-                  std::move(indexes)},
-                 responder);
+  submit_within_areas(context,
+                      {version->share_definition(), time, std::move(readings),
+                       std::move(indexes)},
+                      responder);
 }
 
 void submit_orders(ApiContext& context, const SharedPlantVersion& version,
                    std::vector<Reading> orders,
                    std::vector<std::uint32_t> indexes,
                    const Responder& responder) {
-  submit_changes(context, std::make_shared<PendingChanges>(),
-                 {.plant = version->share_definition(),
-                  .readings = std::move(orders),
-                  .indexes = std::move(indexes),
-                  .is_idempotent = true},
-                 responder);
+  submit_within_areas(context,
+                      {.plant = version->share_definition(),
+                       .readings = std::move(orders),
+                       .indexes = std::move(indexes),
+                       .is_idempotent = true},
+                      responder);
 }
 
 void add_change_routes(ApiContext& context) {
   const auto recent = std::make_shared<PendingChanges>();
   context.pending_changes = recent;
   register_parameter_functions(context, recent);
+  register_area_function(context);
   context.router.add_route(
       {.method = "POST",
        .pattern = "/v1/changes",

@@ -86,6 +86,14 @@ json describe_zone_loss(const pb::ClusterStatus& status) {
           {"reason", risk.empty() ? json() : json(risk)}};
 }
 
+json describe_zones(const pb::ClusterStatus& status) {
+  const pb::Configuration& configuration =
+      status.configuration().members().empty() ? status.stored_configuration()
+                                               : status.configuration();
+  return configuration.members().empty() ? json()
+                                         : json(create_zone_map(configuration));
+}
+
 json describe_cluster(const pb::ClusterStatus& status) {
   const pb::Configuration& configuration = status.configuration();
   json lps = json::array();
@@ -106,6 +114,7 @@ json describe_cluster(const pb::ClusterStatus& status) {
           {"catch_up", describe_catch_up(status)},
           {"flow_limit", describe_flow(status.flow_limit())},
           {"voters", status.voters()},
+          {"zones", describe_zones(status)},
           {"zone_loss", describe_zone_loss(status)},
           {"awaited_nodes", status.awaited_nodes()},
           {"lost_nodes", status.lost_nodes()},

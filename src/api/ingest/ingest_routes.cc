@@ -95,7 +95,8 @@ absl::Status delete_source(ApiContext& context, HttpRequest& request,
         responder.send_response(status.ok() ? HttpResponse{.status = 204}
                                             : create_error_response(status));
       },
-      responder.get_client()->check_awaited);
+      responder.get_client()->check_awaited,
+      request.token ? request.token->areas : std::set<std::string>());
   return absl::OkStatus();
 }
 

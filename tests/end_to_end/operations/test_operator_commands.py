@@ -32,6 +32,7 @@ def test_concurrent_token_commands_all_take_effect(tmp_path, generated_plant, cl
     def run_credentials(arguments):
         deployment.run_command("credentials", *arguments, "--offline")
 
+    run_credentials(("add-token", "--name=deputy", "--role=admin"))
     names = ["admin", "ingest", "plan", "read"]
     for trial in range(5):
         commands = [("revoke-token", "--name", name) for name in names]
@@ -40,7 +41,7 @@ def test_concurrent_token_commands_all_take_effect(tmp_path, generated_plant, cl
         with ThreadPoolExecutor(len(commands)) as pool:
             list(pool.map(run_credentials, commands))
         hashes = json.loads((deployment.credentials / "token-hashes.json").read_text())
-        assert sorted(hashes["tokens"]) == names
+        assert sorted(hashes["tokens"]) == ["deputy", *names]
 
 
 def test_credentials_create_replaces_no_token(tmp_path, generated_plant, cleanup):

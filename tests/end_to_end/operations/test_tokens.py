@@ -1,5 +1,6 @@
 """Cluster-wide tokens, their areas, and the audit log."""
 
+import hashlib
 import json
 import shutil
 import signal
@@ -115,6 +116,11 @@ def test_token_commands_reach_every_node_without_the_file(create_site):
 
     wait_until(lambda: get_node_status("line-4") == 200)
     assert get_node_status("ingest") == 401
+    # It may have missed a grant or a revocation.
+    (site.credentials / "tokens/new.token").write_text("unknown")
+    assert get_node_status("new") == 503
+    reply = site.connect("admin", 5).send_request("PUT", "/v1/nodes/0/lost", timeout=10)
+    assert reply.status == 503 and b"confirm the token" in reply.body
 
 
 def test_readings_do_not_wait_for_the_tokens_in_a_short_outage(create_site):
@@ -159,6 +165,65 @@ def test_area_limit_covers_each_ingest_route(create_site):
     assert client.send_request("POST", "/v1/orders", orders).status == 403
 
 
+def test_area_token_takes_no_body_or_order_of_another_area(start_cluster, tmp_path):
+    objects = [
+        {"name": f"{area}-{kind}", "type": kind, "area": area, **fields}
+        for area in ("body", "paint")
+        for kind, fields in (
+            ("source", {"interval": "10h", "next": f"{area}-buffer"}),
+            ("buffer", {"capacity": 9, "next": f"{area}-station"}),
+            ("station", {"cycle_time": "10h", "next": f"{area}-sink"}),
+            ("sink", {}),
+        )
+    ]
+    plant = tmp_path / "plant.json"
+    plant.write_text(json.dumps({"format": 1, "name": "areas", "objects": objects}))
+    site = Site(start_cluster("--tls", plant=plant, node_count=1))
+    site.add_token("paint", "ingest", "--area=paint")
+
+    def submit_ids(token, area, suffix):
+        order = {"id": "O" + suffix, "sequence": 1, "source": f"{area}-source"}
+        inventory = {"objects": {f"{area}-buffer": ["A" + suffix, "B" + suffix]}}
+        client = site.connect(token)
+        return [
+            client.send_until_decided("POST", path, body).status
+            for path, body in (
+                ("/v1/orders", {"orders": [order]}),
+                ("/v1/inventory", inventory),
+            )
+        ]
+
+    assert submit_ids("admin", "body", "1") == [200, 200]
+    end_time = time.time_ns() + 10**9
+    wait_until(lambda: site.connect("admin").get_commit_point() > end_time)
+    assert submit_ids("paint", "paint", "1") == [403, 403]
+    assert submit_ids("paint", "paint", "2") == [200, 200]
+
+
+def test_concurrent_revocations_leave_an_admin_token(create_site):
+    site = create_site(5)
+    name = "admin"
+
+    def revoke_token(token, node):
+        client = site.connect(token, node)
+        return client.send_request("DELETE", f"/v1/tokens/{token}", timeout=30)
+
+    def is_valid(token):
+        return site.connect(token).send_until_decided("GET", "/v1/tokens").status == 200
+
+    for index in range(10):
+        new_name = f"admin-{index}"
+        secret = site.create_python_client(name).add_token(new_name, "admin")
+        (site.credentials / f"tokens/{new_name}.token").write_text(secret)
+        with ThreadPoolExecutor(2) as pool:
+            list(pool.map(revoke_token, (name, new_name), (1, 2)))
+        valid_names = list(filter(is_valid, (name, new_name)))
+        assert valid_names
+        if len(valid_names) == 2:
+            break
+        (name,) = valid_names
+
+
 def test_token_commands_name_the_cause_of_a_refusal(create_site):
     site = create_site(1)
     for arguments, cause in (
@@ -168,6 +233,7 @@ def test_token_commands_name_the_cause_of_a_refusal(create_site):
         ("add-token --name=read --role=read", "exists already"),
         ("revoke-token --name=absent", "does not exist"),
         ("revoke-token --name=admin", "the only token with role=admin"),
+        ("revoke-token --name=admin --offline", "the only token with role=admin"),
     ):
         result = site.run_credentials(*arguments.split(), check=False)
         assert result.returncode == 1 and cause in result.stderr, arguments
@@ -199,6 +265,21 @@ def test_earlier_token_file_and_reload_still_work(create_site):
     assert site.post_readings("ingest").status == 401
     site.run_credentials("revoke-token", "--name=erp")
     assert site.post_readings("erp").status == 401
+
+    # The file has no ID, so a grant belongs to the authority.
+    secret = site.create_python_client("admin").add_token("api", "ingest")
+    (site.credentials / "tokens/api.token").write_text(secret)
+    assert site.post_readings("api").status == 200
+    secret = site.create_python_client("admin").add_token("former", "ingest")
+    site.run_credentials("revoke-token", "--name=former")
+    revoked = json.loads(hashes_file.read_text())["revoked"]
+    assert hashlib.sha256(secret.encode()).hexdigest() in revoked
+    site.cluster.kill_node(0)
+    for path in site.credentials.glob("*.pem"):
+        path.unlink()
+    site.run_credentials("create")
+    site.cluster.start_node(0)
+    assert site.get_decided_status("api", 0) == 401
 
 
 def test_revocation_ends_a_stream(create_site):
@@ -299,7 +380,9 @@ def test_offline_backup_has_tokens_revocations_and_the_log(create_site, tmp_path
             *("--node=0", "--backup", tmp_path, "--label=1"),
         ).stderr
 
-    assert "lack" not in restore_node()
+    warnings = restore_node()
+    assert "accepts the tokens [admin, line-3, plan, read]" in warnings
+    assert "lack" not in warnings
     site.cluster.start_node(0)
     assert [entry["time"] for entry in site.read_audit_log()] == expected
     assert site.get_decided_status("ingest", 0) == 401
@@ -315,6 +398,15 @@ def test_cluster_without_tokens_has_an_audit_log(cluster):
     output = run_twinwarp("query", "--audit", "--url", cluster.urls[3]).stdout
     entry = json.loads(output.splitlines()[-1])
     assert (entry["token"], entry["path"]) == (None, "/v1/sources/gateway")
+
+    assert cluster.send_request("DELETE", "/v1/sources/a?force=1").status == 400
+
+    def has_refusal():
+        body = cluster.send_until_decided("GET", "/v1/audit").body
+        entries = map(json.loads, body.splitlines())
+        return ("force=1", 400) in [(x["summary"], x["status"]) for x in entries]
+
+    wait_until(has_refusal)
 
 
 def test_request_in_an_outage_is_recorded_after_its_node_restarts(start_cluster):

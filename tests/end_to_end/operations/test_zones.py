@@ -36,11 +36,21 @@ def test_cold_start_continues_without_a_zone_that_is_declared_lost(start_cluster
     destroy_nodes(cluster, range(3))
     for node in range(3, 7):
         cluster.kill_node(node)
-    for node in range(3, 7):
+    # The remaining machines have a file from before the replacement of node 1.
+    path = cluster.directory / "node-config.json"
+    config_text = path.read_text()
+    config = json.loads(config_text)
+    config["nodes"][1]["zone"] = "former"
+    path.write_text(json.dumps(config))
+    cluster.start_node(3)
+    path.write_text(config_text)
+    for node in range(4, 7):
         cluster.start_node(node)
     declare = ("cluster", "declare-lost", "--url", cluster.urls[3])
     result = run_twinwarp(*declare, "--node=0", "--node=1", "--node=5", check=False)
     assert "the limit is two nodes, or one zone" in result.stderr
+    result = run_twinwarp(*declare, "--node=2", "--node=5", check=False)
+    assert "node 5 responds" in result.stderr
     assert "zone-1" in run_twinwarp(*declare, "--zone=west", check=False).stderr
     run_twinwarp(*declare, "--zone=zone-0")
 
