@@ -152,6 +152,16 @@ std::optional<bool> parse_opc_ua_description(std::string_view text) {
       text.find("StatusUncertain") != std::string_view::npos) {
     return false;
   }
+  // Python's and Java's libraries print "StatusCode(NAME)", "StatusCodes.NAME"
+  // or "StatusCode{name=NAME, ...}", or the code in place of the name.
+  static const RE2 kPrinted(
+      R"((?i)StatusCodes?[^\w-]+(?:\w+ ?[=:]\W*?)?(-?\w+))");
+  if (std::string status;
+      RE2::PartialMatch({text.data(), text.size()}, kPrinted, &status)) {
+    const auto code = parse_code(status);
+    return code ? interpret_code(*code, Convention::kOpcUa)
+                : parse_quality_name(status);
+  }
   const std::size_t open = text.rfind("(0x");
   if (open == std::string_view::npos || !text.ends_with(')')) {
     return std::nullopt;
@@ -188,6 +198,8 @@ absl::StatusOr<QualityCodes> QualityCodes::parse_text(std::string_view text) {
 bool QualityCodes::is_quality(std::string_view text) const {
   if (convention == Convention::kNamesOrOpcUa) {
     if (const auto code = parse_code(text)) return is_opc_ua_code(*code);
+    static const RE2 kBadName(R"(\b(Bad|Uncertain)([A-Z_]|\b))");
+    if (RE2::PartialMatch({text.data(), text.size()}, kBadName)) return true;
   } else if (convention != Convention::kNames) {
     return true;
   }

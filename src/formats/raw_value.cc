@@ -12,6 +12,7 @@
 #include "absl/strings/ascii.h"
 #include "base/status.h"
 #include "client/reading_json.h"
+#include "formats/csv/body_table.h"
 #include "formats/parse_number.h"
 #include "formats/quality.h"
 #include "formats/series/field_names.h"
@@ -64,16 +65,39 @@ std::optional<bool> parse_boolean_name(const std::string& name,
   return std::nullopt;
 }
 
-absl::StatusOr<Value> convert_body_id(std::string_view text) {
-  static const RE2 kScientificPattern(R"(\d([.,]\d+)?[Ee]\+\d+)");
-  if (RE2::FullMatch(re2::StringPiece(text.data(), text.size()),
-                     kScientificPattern)) {
+// `text` has groups of three digits. Only points are valid within an ID.
+absl::StatusOr<Value> convert_grouped_id(std::string_view text,
+                                         const NumberFormat& numbers) {
+  if (text.find_first_not_of("0123456789.") == std::string_view::npos) {
+    if (numbers.normalize_number("1.234").value_or("") == "1.234")
+      return convert_string_to_value(text);
+    if (!numbers.is_declared()) {
+      return absl::InvalidArgumentError(fmt::format(
+          "value=\"{:.60}\" may be an ID with points or have thousands "
+          "separators; give --decimal-separator",
+          text));
+    }
+  }
+  TWINWARP_ASSIGN_OR_RETURN(const std::optional<std::string> number,
+                            numbers.normalize_number(text));
+  return convert_string_to_value(number ? remove_zero_fraction(*number) : text);
+}
+
+absl::StatusOr<Value> convert_body_id(std::string_view text,
+                                      const NumberFormat& numbers) {
+  static const RE2 kRoundedPattern(R"(\d([.,]\d+)?[Ee]\+\d+|\d{16,}[.,]0+)");
+  static const RE2 kGroupedPattern(
+      R"([1-9]\d{0,2}([.,' \x{a0}\x{202f}]\d{3})+([.,]0+)?)");
+  const re2::StringPiece piece(text.data(), text.size());
+  if (RE2::FullMatch(piece, kRoundedPattern)) {
     return absl::InvalidArgumentError(fmt::format(
         "value=\"{:.60}\" is an ID that a spreadsheet has rounded; export it "
         "as text",
         text));
   }
-  return convert_string_to_value(text);
+  if (RE2::FullMatch(piece, kGroupedPattern))
+    return convert_grouped_id(text, numbers);
+  return convert_string_to_value(remove_zero_fraction(text));
 }
 
 // Returns nothing for an implicit sensor, such as that of a parameter.
@@ -125,7 +149,7 @@ absl::StatusOr<Value> convert_text(std::string_view text,
       return Value::from_bad_quality();
     }
   }
-  if (is_id) return convert_body_id(text);
+  if (is_id) return convert_body_id(text, numbers);
   if (const std::optional<bool> boolean = parse_boolean_name(name, kind)) {
     return Value::from_boolean(*boolean);
   }
@@ -207,7 +231,12 @@ std::optional<TextWithUnit> split_unit(const plant::PlantDefinition& plant,
   const re2::StringPiece unit = symbol.empty() ? spaced_unit : symbol;
   const TextWithUnit result{{number.data(), number.size()},
                             {unit.data(), unit.size()}};
-  if (parse_quality_name(result.unit)) return std::nullopt;
+  static const RE2 kErrorName(
+      R"((?i)(err(or|eur)?|time-?out|fault|fail(ed|ure)?|offline|)"
+      R"(invalid|unknown|missing|lost|overflow|fehler|st\x{F6}rung|)"
+      R"(ung\x{FC}ltig|nan|null|n/a|none|nodata|commfail|shutdown)\PL*)");
+  if (parse_quality_name(result.unit) || RE2::FullMatch(unit, kErrorName))
+    return std::nullopt;
   return result;
 }
 

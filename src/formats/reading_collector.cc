@@ -37,7 +37,9 @@ void ReadingCollector::add_number_sample(const SeriesName& name,
   const SeriesResolution& resolution = resolve_series(name);
   if (resolution.outcome == SeriesResolution::Outcome::kSensor &&
       !has_sensor_kind(resolution.sensor, plant::SensorKind::kBodyId)) {
-    get_number_format().add_sample(cell);
+    const std::optional<TextWithUnit> text =
+        split_unit(resolver_.get_plant(), resolution.sensor, cell);
+    get_number_format().add_sample(text ? text->number : cell);
     infer_none_value(resolution.sensor, cell);
   } else {
     get_number_format().add_unused_sample(cell);

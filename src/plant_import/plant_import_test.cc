@@ -288,5 +288,16 @@ TEST(PlantImportTest, ReportsASecondSpellingOfAnAreaOrACalendar) {
       ElementsAre(HasSubstr("another spelling of \"week\"")));
 }
 
+TEST(PlantImportTest, TableAboveAnotherIsNoTitle) {
+  const std::string colors = "color,weight\nwhite,1\n";
+  const std::string variants = "variant,weight\nsedan,1\n";
+
+  EXPECT_THAT(
+      list_errors({{"o", kObjects}, {"m", colors + "\n" + variants}}),
+      ElementsAre(HasSubstr("row 1 is a header of colors, and row 4 one of")));
+  EXPECT_THAT(list_errors({{"o", kObjects}, {"m", variants + colors}}),
+              testing::Not(IsEmpty()));
+}
+
 }  // namespace
 }  // namespace twinwarp

@@ -57,6 +57,23 @@ std::string describe_known_headers() {
   return fmt::format("the columns of {}", fmt::join(tables, ", or "));
 }
 
+// Fails if a row above `header` is the header of another table.
+absl::Status check_title_rows(const TableFile& file, const TableSchema& schema,
+                              const CsvHeader& header) {
+  if (header.row.number == 1) return absl::OkStatus();
+  for (const TableSchema& other_schema : get_table_schemas()) {
+    const absl::StatusOr<CsvHeader> other = find_csv_header(
+        file.text,
+        std::bind_front(has_required_columns, std::cref(other_schema)), "");
+    if (!other.ok() || other->row.number >= header.row.number) continue;
+    return absl::InvalidArgumentError(fmt::format(
+        "row {} is a header of {}, and row {} one of {}; put each "
+        "table in a file of its own",
+        other->row.number, other_schema.name, header.row.number, schema.name));
+  }
+  return absl::OkStatus();
+}
+
 }  // namespace
 
 std::optional<PlantTable> PlantTable::open_table(
@@ -69,10 +86,11 @@ std::optional<PlantTable> PlantTable::open_table(
         file.text,
         [&](const CsvHeader& row) { return has_required_columns(schema, row); },
         expectation);
-    if (header.ok()) {
+    error =
+        header.ok() ? check_title_rows(file, schema, *header) : header.status();
+    if (error.ok()) {
       return PlantTable(file, schema, *std::move(header), options, errors);
     }
-    error = header.status();
     if (!absl::IsNotFound(error)) break;
   }
   errors.push_back(

@@ -76,9 +76,12 @@ std::optional<std::uint64_t> parse_integer_cell(std::string cell) {
 
 std::string_view remove_zero_fraction(std::string_view id) {
   // A double has every integer of 15 digits.
-  static const RE2 kInteger(R"(\d{1,15}\.0)");
-  if (RE2::FullMatch({id.data(), id.size()}, kInteger)) id.remove_suffix(2);
-  return id;
+  static const RE2 kInteger(R"(\d{1,15}[.,]0+)");
+  static const RE2 kThousands(R"([1-9]\d{0,2}[.,]000)");
+  const re2::StringPiece text(id.data(), id.size());
+  return RE2::FullMatch(text, kInteger) && !RE2::FullMatch(text, kThousands)
+             ? id.substr(0, id.find_first_of(".,"))
+             : id;
 }
 
 ConstraintColumns::ConstraintColumns(const CsvHeader& header,

@@ -97,7 +97,10 @@ class LayoutFinder {
                                                  : std::string(name.suffix);
     if (contains_name(kTimeUnits, unit)) layout_.time_unit = unit;
     layout_.time_zone = parse_time_zone(unit);
-    if (name.base == "time" || name.base == "zeit" || name.base == "uhrzeit") {
+    const bool is_time_of_day =
+        name.base == "time" || name.base == "zeit" || name.base == "uhrzeit";
+    if (is_time_of_day || !fields_.time.empty()) {
+      layout_.is_date_optional = !is_time_of_day;
       layout_.date = find_column({"date", "datum"});
     }
     layout_.other_times = list_columns(FieldRole::kTime);

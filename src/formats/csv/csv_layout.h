@@ -44,6 +44,8 @@ struct CsvLayout {
   // Set if the date, or the milliseconds, have a column of their own.
   std::optional<std::size_t> date;
   std::optional<std::size_t> milliseconds;
+  // Whether `date` applies only to a cell of `time` that is a time of day.
+  bool is_date_optional = false;
   // What the header of the time says; the unit is as in TimeFormat.
   std::string time_unit;
   std::optional<absl::TimeZone> time_zone;

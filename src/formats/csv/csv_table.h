@@ -118,6 +118,8 @@ class NumberFormat {
   absl::StatusOr<std::optional<std::string>> normalize_number(
       std::string_view cell) const;
 
+  bool is_declared() const { return is_declared_; }
+
   // Says that the file is from a locale that may use a decimal comma.
   void set_separator(char separator) { is_semicolon_file_ = separator == ';'; }
 

@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 #include <span>
 
 #include "absl/container/flat_hash_set.h"
@@ -50,6 +51,30 @@ bool is_possible_timestamp(std::string_view cell, std::string_view time_cell) {
   const std::optional<std::size_t> digit_count = count_integer_digits(cell);
   if (digit_count) return digit_count == count_integer_digits(time_cell);
   return cell.find_first_of("0123456789") != std::string_view::npos;
+}
+
+bool is_time_of_day(std::string_view cell) {
+  static const RE2 kPattern(R"(\d\d?:\d\d(:\d\d([.,]\d+)?)?( ?[AaPp][Mm])?)");
+  return RE2::FullMatch({cell.data(), cell.size()}, kPattern);
+}
+
+// Accepts midnight, which spreadsheets append to a date.
+bool is_bare_date(const std::string& cell) {
+  static const RE2 kPattern(
+      R"((\d{1,4}[-./ ]\w+[-./ ]\d{1,4}|\d{5}|\d{8})([ T]0?0:00[0:.,]*Z?)?)");
+  return RE2::FullMatch(cell, kPattern);
+}
+
+// Like find_quality_subject, but also for "SpeedQuality" and "Quality (Speed)".
+std::optional<std::string> find_column_subject(const std::string& name) {
+  if (const auto subject = find_quality_subject(name))
+    return std::string(*subject);
+  static const RE2 kPattern(
+      R"((.+?)(?:Quality|StatusCode)|(?i:quality)[ _.:(\[-]+(.+?)[)\]]?)");
+  std::string prefix;
+  std::string suffix;
+  if (!RE2::FullMatch(name, kPattern, &prefix, &suffix)) return std::nullopt;
+  return prefix + suffix;
 }
 
 absl::Status create_repeated_quality_error() {
@@ -109,6 +134,7 @@ class HistorianReader {
     collector_.start_row(row.number);
     check_changed_header(row);
     infer_date_order(get_time_text(row), collector_.get_time_format());
+    find_unused_time_of_day(row);
     for (ValueColumn& value : value_columns_) {
       if (const std::string_view cell =
               row.get_cell(select_value_column(row, value));
@@ -122,19 +148,41 @@ class HistorianReader {
       infer_convention(row.get_cell(quality.column), quality);
   }
 
+  // Call this after the first pass.
+  absl::Status check_time_of_day() const {
+    if (has_time_of_day_ || !unused_time_of_day_) return absl::OkStatus();
+    return absl::InvalidArgumentError(fmt::format(
+        "column \"{:.80}\" has only dates, and column \"{:.80}\" has times of "
+        "day; name the time of the values with --time-field",
+        format_column_name(time_column_),
+        format_column_name(*unused_time_of_day_)));
+  }
+
   void read_row(const CsvRow& row) {
     collector_.start_row(row.number);
     if (is_units_row(row)) return collector_.add_ignored("row of units");
     check_repeated_times(row);
     if (layout_.value) return read_long_row(row);
-    const std::size_t value_count = std::ranges::count_if(
-        value_columns_,
-        [&](const ValueColumn& value) { return has_reading(row, value); });
+    check_unpaired_qualities(row);
+    // The quality of a row without values describes every tag.
+    const bool has_only_bad_quality =
+        has_bad_quality(row, layout_.qualities) &&
+        std::ranges::all_of(tag_columns_, [&](std::size_t column) {
+          return row.get_cell(column).empty();
+        });
+    // In a wide table an empty cell is no reading, unless it has a quality.
+    const auto has_reading = [&](const ValueColumn& value) {
+      return !row.get_cell(value.column).empty() ||
+             (value.qualities.empty() ? has_only_bad_quality
+                                      : has_bad_quality(row, value.qualities));
+    };
+    const std::size_t value_count =
+        std::ranges::count_if(value_columns_, has_reading);
     count_skipped_cells(row);
     const std::optional<Time> time = accept_time(row, value_count);
     if (!time) return;
     for (const ValueColumn& value : value_columns_) {
-      if (!has_reading(row, value)) continue;
+      if (!has_reading(value)) continue;
       const auto sensor = collector_.accept_series(
           value.column, get_series_name(row, value.tag));
       if (sensor) read_value(row, value, *sensor, {.time = *time});
@@ -160,6 +208,19 @@ class HistorianReader {
     const std::string_view name = get_name_without_unit(header_, column);
     return contains_name(kRobotFieldNames, canonicalize_name(name)) &&
            fields_.find_declared_role(name) == FieldRole::kNone;
+  }
+
+  void find_unused_time_of_day(const CsvRow& row) {
+    if (has_time_of_day_ || !fields_.time.empty()) return;
+    const std::string time = get_time_text(row);
+    if (!is_bare_date(time)) {
+      has_time_of_day_ = collector_.is_timestamp(time);
+      return;
+    }
+    for (const SkippedColumn& skipped : skipped_columns_) {
+      if (!unused_time_of_day_ && is_time_of_day(row.get_cell(skipped.column)))
+        unused_time_of_day_ = skipped.column;
+    }
   }
 
   // The rows below another header would be read with the wrong columns.
@@ -273,7 +334,9 @@ class HistorianReader {
       }
     }
     classify_tag_columns(tag_columns);
-    if (!layout_.value) assign_repeated_qualities(tag_columns);
+    if (layout_.value) return;
+    assign_repeated_qualities(tag_columns);
+    find_unpaired_qualities();
   }
 
   // The skipped columns of a wide table are tags, times or comments.
@@ -382,35 +445,65 @@ class HistorianReader {
   }
 
   void classify_tag_columns(const std::vector<std::size_t>& columns) {
-    absl::flat_hash_set<std::string> tags;
-    for (const std::size_t column : columns) {
-      tags.insert(get_column_tag(column));
-    }
+    SubjectIndex names;
+    for (const std::size_t column : columns)
+      names.add_name(header_.row.cells[column]);
     // The column "TAG Quality" belongs to the column "TAG".
-    absl::flat_hash_map<std::string, std::size_t> quality_columns;
-    std::vector<std::size_t> value_columns;
+    absl::flat_hash_map<std::string_view, std::size_t> quality_columns;
     for (const std::size_t column : columns) {
       const std::string& name = header_.row.cells[column];
-      const std::string subject(find_quality_subject(name).value_or(""));
-      if (!tags.contains(subject) || is_known_tag(name) ||
-          !quality_columns.emplace(subject, column).second) {
-        value_columns.push_back(column);
+      const std::optional<std::string> subject = find_column_subject(name);
+      const auto described = subject ? names.find_name(*subject) : std::nullopt;
+      if (!described || described == name || is_known_tag(name) ||
+          !quality_columns.emplace(*described, column).second) {
+        tag_columns_.push_back(column);
       }
     }
     absl::flat_hash_map<SensorIndex, std::size_t> columns_by_sensor;
-    for (const std::size_t column : value_columns) {
+    for (const std::size_t column : tag_columns_) {
       const std::string tag = get_column_tag(column);
       if (layout_.tags.empty() &&
           !accept_column(column, tag, columns_by_sensor)) {
         continue;
       }
       value_columns_.push_back({column, tag});
-      if (const auto entry = quality_columns.find(tag);
+      if (const auto entry = quality_columns.find(header_.row.cells[column]);
           entry != quality_columns.end()) {
         value_columns_.back().qualities.push_back(
             {entry->second,
              fields_.get_quality_codes(header_.row.cells[entry->second])});
       }
+    }
+  }
+
+  // Finds a column such as "Speed.Quality" beside "Speed.PV", which a prefix
+  // rule of the tag map ignores.
+  void find_unpaired_qualities() {
+    std::set<std::string> keys;
+    for (const ValueColumn& value : value_columns_) {
+      if (value.qualities.empty()) keys.insert(canonicalize_subject(value.tag));
+    }
+    for (const SkippedColumn& skipped : skipped_columns_) {
+      if (!skipped.rule.ends_with('*')) continue;
+      const std::string& name = header_.row.cells[skipped.column];
+      const std::string subject =
+          canonicalize_subject(find_column_subject(name).value_or(""));
+      if (const auto key = keys.lower_bound(subject);
+          !subject.empty() && key != keys.end() && key->starts_with(subject)) {
+        unpaired_qualities_.push_back(
+            {skipped.column, fields_.get_quality_codes(name)});
+      }
+    }
+  }
+
+  void check_unpaired_qualities(const CsvRow& row) {
+    for (const QualityColumn& quality : unpaired_qualities_) {
+      if (!has_bad_quality(row, {&quality, 1})) continue;
+      collector_.add_fatal_error(
+          quality.column,
+          absl::InvalidArgumentError(
+              "the column may be the quality of a tag with a similar name; "
+              "name it \"TAG Quality\", or give it to --ignore-field"));
     }
   }
 
@@ -454,7 +547,8 @@ class HistorianReader {
 
   std::string get_time_text(const CsvRow& row) const {
     const std::string_view time = row.get_cell(time_column_);
-    if (!layout_.date) return std::string(time);
+    if (!layout_.date || (layout_.is_date_optional && !is_time_of_day(time)))
+      return std::string(time);
     return fmt::format("{} {}", row.get_cell(*layout_.date), time);
   }
 
@@ -483,15 +577,13 @@ class HistorianReader {
     return SeriesName::from_path(path, SeriesForm::kField);
   }
 
-  // In a wide table an empty cell is no reading, unless it has a quality.
-  bool has_reading(const CsvRow& row, const ValueColumn& value) const {
-    if (!row.get_cell(value.column).empty()) return true;
-    return std::ranges::any_of(
-        value.qualities, [&](const QualityColumn& quality) {
-          return !parse_is_good_quality(row.get_cell(quality.column),
-                                        quality.codes)
-                      .value_or(false);
-        });
+  // Includes a quality without a certain meaning.
+  static bool has_bad_quality(const CsvRow& row,
+                              std::span<const QualityColumn> qualities) {
+    return std::ranges::any_of(qualities, [&](const QualityColumn& quality) {
+      return !parse_is_good_quality(row.get_cell(quality.column), quality.codes)
+                  .value_or(false);
+    });
   }
 
   std::size_t select_value_column(const CsvRow& row,
@@ -640,6 +732,12 @@ class HistorianReader {
   std::size_t time_column_;
   std::vector<ValueColumn> value_columns_;
   std::vector<SkippedColumn> skipped_columns_;
+  // Of a wide table, including the ignored and unknown tags.
+  std::vector<std::size_t> tag_columns_;
+  std::vector<QualityColumn> unpaired_qualities_;
+  // Whether a row's time is more than a date.
+  bool has_time_of_day_ = false;
+  std::optional<std::size_t> unused_time_of_day_;
   // Only in a long table, since they may be tags in a wide one.
   std::vector<std::size_t> tool_columns_;
   // Those that may name a device; see ContextMonitor.
@@ -659,6 +757,7 @@ absl::Status read_historian_csv(std::string_view text, CsvHeader header,
   TWINWARP_RETURN_IF_ERROR(read_csv_rows(
       text, header, [&](const CsvRow& row) { reader.inspect_row(row); },
       /*skipped_count=*/nullptr, [](const InvalidCsvRow& /*row*/) {}));
+  TWINWARP_RETURN_IF_ERROR(reader.check_time_of_day());
   std::size_t skipped_count = 0;
   TWINWARP_RETURN_IF_ERROR(read_csv_rows(
       text, header, [&](const CsvRow& row) { reader.read_row(row); },

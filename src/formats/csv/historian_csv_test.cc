@@ -821,5 +821,61 @@ TEST_F(HistorianCsvTest, WarnsOnceOfAColumnThatVariesForOneSensor) {
   EXPECT_THAT(warnings, ElementsAre(HasSubstr("line=\"L2\"")));
 }
 
+TEST_F(HistorianCsvTest, NumberFormatIsNoPartOfABodyId) {
+  const std::pair<std::string, std::string> cases[] = {
+      {"4711.0", "4711"},     {"4711,00", "4711"},      {"0.0", "0"},
+      {"4 711", "4711"},      {"1,234,567", "1234567"}, {"4,711.0", "4711"},
+      {"4711.10", "4711.10"}, {"4.711", "4.711"},       {"007", "007"}};
+  for (const auto& [cell, expected] : cases) {
+    EXPECT_THAT(parse_text("time\tseal.body\n$0\t" + cell),
+                ElementsAre("seal.body@0=\"" + expected + '"'));
+  }
+  EXPECT_THAT(parse_text("time,seal.body\n$0,12345678901234568.0"),
+              ElementsAre(HasSubstr("rounded")));
+  const std::string text = "time\tseal.body\ta\n$0\t4.711\t1,5";
+  EXPECT_THAT(parse_text(text), ElementsAre(HasSubstr("--decimal-separator")));
+  options.decimal_separator = ",";
+  EXPECT_THAT(parse_text(text), ElementsAre("a@0=1.5", "seal.body@0=\"4711\""));
+}
+
+TEST_F(HistorianCsvTest, BadRowWithoutValuesDescribesEveryTag) {
+  EXPECT_THAT(parse_text("time,a,Quality\n$0,,Bad\n$1,,Good"),
+              ElementsAre("a@0=null"));
+  EXPECT_THAT(parse_text("time,a,weld.b,Quality\n$0,1,,Bad\n$1,,,Bad"),
+              ElementsAre("a@0=null", "a@1000=null", "weld.b@1000=null"));
+}
+
+TEST_F(HistorianCsvTest, WildcardHidesNoSpellingOfATagsQuality) {
+  options.tag_map = create_tag_map("Speed,a\nSpeed.Value,a\nSpeed.PV,a\n*,");
+
+  for (const std::string header :
+       {"Speed.Value,Speed.Quality", "Speed (rpm),Speed (rpm) Quality",
+        "Speed (rpm),Speed Quality", "Speed,SPEED Quality",
+        "Speed,SpeedQuality", "Speed,Quality Speed"}) {
+    EXPECT_THAT(parse_text("time," + header + "\n$0,0,Bad"),
+                ElementsAre("a@0=null"))
+        << header;
+  }
+  EXPECT_THAT(parse_text("time,Speed.PV,Speed.Quality\n$0,0,Bad"),
+              ElementsAre(HasSubstr("TAG Quality")));
+  EXPECT_THAT(parse_text("time,Speed,Paint.Quality\n$0,0,Bad"),
+              ElementsAre("a@0=0"));
+}
+
+TEST_F(HistorianCsvTest, DateNeedsTheTimeOfDayBesideIt) {
+  const std::string text = "Date,Local Time,Tag,Value\n2027-01-07,07:00:02,a,1";
+
+  EXPECT_THAT(parse_text(text), ElementsAre(HasSubstr("--time-field")));
+  options.fields.time = "Local Time";
+  EXPECT_THAT(parse_text(text), ElementsAre("a@2000=1"));
+  EXPECT_THAT(parse_text("Date,Local Time,Tag,Value\n2027-01-07,$2,a,1"),
+              ElementsAre("a@2000=1"));
+}
+
+TEST_F(HistorianCsvTest, NumberWithAUnitShowsTheDecimalSeparator) {
+  EXPECT_THAT(parse_text("time\ta\n$0\t950,5 rpm\n$1\t1.200 rpm"),
+              ElementsAre("a@0=950.5", "a@1000=1200"));
+}
+
 }  // namespace
 }  // namespace twinwarp

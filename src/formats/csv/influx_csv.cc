@@ -274,7 +274,7 @@ class InfluxCsvReader {
   }
 
   std::string get_field_key(const CsvRow& row, std::string_view field) const {
-    return get_point_key(row) + ' ' + std::string(field);
+    return get_point_key(row) + ' ' + canonicalize_subject(field);
   }
 
   // Returns the key in points_ of the point or field whose quality `row` is.

@@ -151,11 +151,14 @@ class PointDecoder {
   }
 
  private:
-  bool has_field(std::string_view key) {
-    if (keys_.empty()) {
-      for (const Field& field : point_.fields) keys_.insert(field.key);
+  // Returns the key of the field that a quality with `subject` describes.
+  std::optional<std::string_view> find_described_field(
+      std::optional<std::string_view> subject) {
+    if (!subject) return std::nullopt;
+    if (keys_.is_empty()) {
+      for (const Field& field : point_.fields) keys_.add_name(field.key);
     }
-    return keys_.contains(key);
+    return keys_.find_name(*subject);
   }
 
   // Returns whether `key` is ignored or is the quality.
@@ -196,8 +199,8 @@ class PointDecoder {
       if (field.key == "DataType") {
         return builder_.add_ignored("unused field DataType");
       }
-      if (const auto subject = find_quality_subject(field.key);
-          subject && has_field(*subject)) {
+      if (const auto subject =
+              find_described_field(find_quality_subject(field.key))) {
         apply_quality(field.key, text,
                       field_qualities_.try_emplace(std::string(*subject), true)
                           .first->second);
@@ -264,7 +267,7 @@ class PointDecoder {
   std::vector<SeriesName> names_;
   KnownFields good_values_;
   // Filled on demand.
-  absl::flat_hash_set<std::string_view> keys_;
+  SubjectIndex keys_;
   std::optional<bool> has_oee_figures_;
   absl::StatusOr<bool> is_good_ = true;
   absl::flat_hash_map<std::string, absl::StatusOr<bool>> field_qualities_;

@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <cmath>
 
-#include "absl/container/flat_hash_set.h"
 #include "absl/strings/ascii.h"
 #include "absl/strings/numbers.h"
 #include "absl/strings/str_split.h"
@@ -371,9 +370,14 @@ class JsonDecoder {
   // object stands for one value even if it has no member with that role.
   Content classify_content(const Members& members, bool is_one_value) {
     Content content{find_member(members, FieldRole::kValue)};
-    absl::flat_hash_set<std::string_view> keys;
+    SubjectIndex keys;
+    const auto find_described_key = [&](std::string_view subject) {
+      if (keys.is_empty()) {
+        for (const JsonMember& member : members) keys.add_name(member.key);
+      }
+      return keys.find_name(subject);
+    };
     for (const JsonMember& member : members) {
-      keys.insert(member.key);
       content.has_container |=
           !is_scalar(member.value) && is_container_key(member.key);
     }
@@ -387,10 +391,9 @@ class JsonDecoder {
         builder_.add_ignored("unused field " + member.key);
       }
       if (member.is_known || member.role != FieldRole::kNone) continue;
-      if (const auto subject = find_quality_subject(member.key);
-          subject && keys.contains(*subject) &&
-          content.qualities.emplace(*subject, &member).second) {
-        continue;
+      if (const auto subject = find_quality_subject(member.key)) {
+        const auto key = find_described_key(*subject);
+        if (key && content.qualities.emplace(*key, &member).second) continue;
       }
       const bool is_unused = is_scalar(member.value)
                                  ? is_one_value || content.has_container ||
@@ -447,12 +450,17 @@ class JsonDecoder {
   void apply_quality(const JsonMember& member, QualityCodes codes,
                      Scope& scope) {
     const std::optional<std::string> status = find_opc_ua_status(member.value);
-    if (member.value["Code"].error() == simdjson::SUCCESS) {
+    // An object in "StatusCode" is no state of a machine.
+    const bool needs_status = member.value.is_object() &&
+                              codes.convention == Convention::kNamesOrOpcUa;
+    if (member.value["Code"].error() == simdjson::SUCCESS ||
+        (status && codes.convention == Convention::kNames)) {
       codes = {codes.convention == Convention::kNames
                    ? Convention::kNamesOrOpcUa
                    : Convention::kOpcUa};
     }
     const std::string text = status ? *status : convert_to_text(member.value);
+    if (needs_status && !status) codes = {Convention::kOpcUa};
     if (!codes.is_quality(text))
       return builder_.add_ignored("unused field " + member.key);
     const absl::StatusOr<bool> is_good = parse_is_good_quality(text, codes);

@@ -542,5 +542,42 @@ TEST_F(MqttJsonTest, ContextOfOneEntryDoesNotApplyToTheNext) {
   EXPECT_THAT(decoder.decode_message({"p", entry}, kTimes).warnings, IsEmpty());
 }
 
+TEST_F(MqttJsonTest, BadStatusCodeIsBadInEachSerialization) {
+  const auto decode_status = [&](const std::string& status) {
+    return decode_payload(
+        "p/a", R"({"t": 1, "value": 2, "statusCode": )" + status + "}");
+  };
+  for (const std::string status :
+       {R"({"code": 2147811328, "symbol": "BadTimeout"})",
+        R"({"Value": 2147811328})", R"({"_value": 2147811328})",
+        R"({"name": "BadTimeout"})", R"x("StatusCode(BadTimeout)")x",
+        R"x("StatusCode(value=2147811328)")x", R"("ua.StatusCodes.BadTimeout")",
+        R"("StatusCode{name=Bad_Timeout, value=0x800A0000, quality=bad}")"}) {
+    EXPECT_THAT(decode_status(status), ElementsAre("a@1000=null")) << status;
+  }
+  for (const std::string status :
+       {R"({"code": 0})", R"x("StatusCode(Good)")x", "200", R"("RUNNING")"}) {
+    EXPECT_THAT(decode_status(status), ElementsAre("a@1000#1=2")) << status;
+  }
+  for (const std::string status : {R"({"bits": 7})", R"("<BadTimeout>")"}) {
+    EXPECT_THAT(decode_status(status), ElementsAre(HasSubstr("statusCode")));
+  }
+}
+
+TEST_F(MqttJsonTest, QualityDescribesAFieldInAnotherSpelling) {
+  options.tag_map = create_tag_map("p/Speed.Value,a\n*,");
+
+  EXPECT_THAT(decode_payload(
+                  "p", R"({"t": 1, "Speed.Value": 0, "speed.Quality": "Bad"})"),
+              ElementsAre("a@1000=null"));
+}
+
+TEST_F(MqttJsonTest, ErrorTextIsNoUnit) {
+  EXPECT_THAT(decode_payload("p/a", R"({"t": 1, "value": "0 Timeout"})"),
+              ElementsAre(HasSubstr("Timeout")));
+  EXPECT_THAT(decode_payload("p/a", R"({"t": 2, "value": "7.5 kA"})"),
+              ElementsAre("a@2000=7.5"));
+}
+
 }  // namespace
 }  // namespace twinwarp

@@ -29,12 +29,20 @@ bool is_opc_ua_control_message(simdjson::dom::object object) {
 std::optional<std::string> find_opc_ua_status(simdjson::dom::element element) {
   simdjson::dom::object object;
   if (element.get(object) != simdjson::SUCCESS) return std::nullopt;
-  for (const std::string_view key : {"Code", "Symbol", "value"}) {
-    if (has_member(object, key))
-      return convert_to_text(object[key].value_unsafe());
-  }
   // A good code is omitted.
-  return object.size() == 0 ? std::optional<std::string>("Good") : std::nullopt;
+  if (object.size() == 0) return "Good";
+  std::optional<std::string> status;
+  for (const auto [key, value] : object) {
+    const std::string name = canonicalize_name(key);
+    const bool is_code = name == "code" || name == "value";
+    if (!is_code && name != "symbol" && name != "name") continue;
+    std::string text = convert_to_text(value);
+    const std::optional<bool> is_good = parse_quality_name(text);
+    if (is_good == false) return text;
+    if (is_code || (!status && (is_good || name == "symbol")))
+      status = std::move(text);
+  }
+  return status;
 }
 
 std::optional<OpcUaVariant> parse_opc_ua_variant(simdjson::dom::object object) {

@@ -183,6 +183,37 @@ std::optional<std::string_view> find_quality_subject(std::string_view name) {
   return name.substr(0, name.find_last_not_of(kSeparators, separator) + 1);
 }
 
+std::string canonicalize_subject(std::string_view name) {
+  if (const std::size_t open = name.find_last_of("([");
+      open != std::string_view::npos && open > 0 &&
+      (name.ends_with(')') || name.ends_with(']')) &&
+      // An index, as in "Speed[1]", is no unit.
+      !absl::ascii_isdigit(name[name.size() - 2])) {
+    name = name.substr(0, open);
+  }
+  std::string key = canonicalize_name(name);
+  for (const std::string_view suffix : {"value", "wert", ".val", ".v"}) {
+    if (key.size() <= suffix.size() || !key.ends_with(suffix)) continue;
+    key.resize(key.size() - suffix.size());
+    break;
+  }
+  return key.substr(0, key.find_last_not_of(".:/") + 1);
+}
+
+void SubjectIndex::add_name(std::string_view name) {
+  names_.insert(name);
+  names_by_key_.emplace(canonicalize_subject(name), name);
+}
+
+std::optional<std::string_view> SubjectIndex::find_name(
+    std::string_view subject) const {
+  if (const auto name = names_.find(subject); name != names_.end())
+    return *name;
+  const auto entry = names_by_key_.find(canonicalize_subject(subject));
+  if (entry == names_by_key_.end()) return std::nullopt;
+  return entry->second;
+}
+
 absl::Status check_unused_time(std::string_view name, Time time,
                                std::string_view other_name,
                                const absl::StatusOr<Time>& other_time) {

@@ -11,6 +11,8 @@
 #include <string_view>
 #include <vector>
 
+#include "absl/container/flat_hash_map.h"
+#include "absl/container/flat_hash_set.h"
 #include "base/time.h"
 #include "formats/quality.h"
 
@@ -92,6 +94,24 @@ TimeFieldName split_time_field_name(std::string_view name);
 // Returns "weld.current" for "weld.current Quality" or "weld.current_status",
 // and nothing if `name` does not end with the name of a quality.
 std::optional<std::string_view> find_quality_subject(std::string_view name);
+
+// Returns a key that is equal for the spellings of a quality's subject and of
+// its value's field, such as "SPEED", "Speed (rpm)" and "Speed.Value".
+std::string canonicalize_subject(std::string_view name);
+
+// Finds the field that the subject of a quality names. The names must outlive
+// this object.
+class SubjectIndex {
+ public:
+  void add_name(std::string_view name);
+  // Prefers an equal name to one with the same result of canonicalize_subject.
+  std::optional<std::string_view> find_name(std::string_view subject) const;
+  bool is_empty() const { return names_.empty(); }
+
+ private:
+  absl::flat_hash_set<std::string_view> names_;
+  absl::flat_hash_map<std::string, std::string_view> names_by_key_;
+};
 
 // Fails if the unused time field `other_name` contradicts the field `name`, and
 // the names do not say which of them is the time of the value.
