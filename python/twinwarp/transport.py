@@ -2,6 +2,7 @@
 
 import json
 import math
+import os
 import random
 import ssl
 import time
@@ -94,9 +95,15 @@ class Transport:
             tls_context.verify_flags |= _VERIFY_X509_PARTIAL_CHAIN
             # The default from Python 3.13 on rejects authorities that the nodes accept.
             tls_context.verify_flags &= ~ssl.VERIFY_X509_STRICT
-        self._pool = urllib3.PoolManager(
-            num_pools=128, maxsize=8, ca_certs=ca_file, ssl_context=tls_context
+        self._create_pool = partial(
+            urllib3.PoolManager,
+            num_pools=128,
+            maxsize=8,
+            ca_certs=ca_file,
+            ssl_context=tls_context,
         )
+        self._pool = self._create_pool()
+        self._process_id = os.getpid()
 
     def set_member_urls(self, urls: Sequence[str]) -> None:
         self._urls = list(dict.fromkeys([*self._given_urls, *urls]))
@@ -105,7 +112,7 @@ class Transport:
         return len(self._urls)
 
     def close_connections(self) -> None:
-        self._pool.clear()
+        self._get_pool().clear()
 
     def send_until_decided(
         self,
@@ -148,7 +155,7 @@ class Transport:
                     self._probe_node(url)
                 is_sent = True
                 send_request = partial(
-                    self._pool.request,
+                    self._get_pool().request,
                     method,
                     url + target,
                     body=body,
@@ -213,6 +220,13 @@ class Transport:
         is_timeout = self._get_failure(url).is_timeout
         self._failures[url] = _Failure(time.monotonic(), is_timeout)
 
+    def _get_pool(self) -> urllib3.PoolManager:
+        # On an inherited connection, a forked process reads other processes' responses.
+        if self._process_id != os.getpid():
+            self._pool = self._create_pool()
+            self._process_id = os.getpid()
+        return self._pool
+
     def _send_while_responsive(self, url: str, send_request: Callable[[], Any]) -> Any:
         worker = WorkerPool(1)
         future = worker.submit_task(send_request)
@@ -230,7 +244,7 @@ class Transport:
 
     def _probe_node(self, url: str, timeout: float = _CONNECT_TIMEOUT_SECONDS) -> None:
         """Raises unless `url` responds, so that a paused node gets no long attempt."""
-        self._pool.request(
+        self._get_pool().request(
             "GET",
             url + "/healthz",
             retries=False,

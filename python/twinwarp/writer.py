@@ -4,6 +4,7 @@ import json
 import logging
 import math
 import operator
+import os
 import sys
 import threading
 from concurrent.futures import Future
@@ -13,7 +14,7 @@ from urllib.parse import quote
 
 from twinwarp.backlog import BacklogTracker
 from twinwarp.client import Client
-from twinwarp.errors import RefusedError, TwinwarpError, UnavailableError
+from twinwarp.errors import TwinwarpError, UnavailableError
 from twinwarp.hedging import HedgedSender
 from twinwarp.model import (
     Instant,
@@ -24,6 +25,7 @@ from twinwarp.model import (
     convert_value,
     parse_time,
 )
+from twinwarp.refusal_log import RefusalLog
 from twinwarp.worker_pool import WorkerPool
 
 _LOGGER = logging.getLogger("twinwarp")
@@ -43,9 +45,11 @@ _encode_json = json.JSONEncoder(ensure_ascii=False, separators=(",", ":")).encod
 class _Entry(NamedTuple):
     reading: Reading
     encoded: bytes
+    # Whether it equals the previous reading of its sensor.
+    is_repeat: bool
 
 
-def _create_entry(reading: Reading) -> _Entry:
+def _create_entry(reading: Reading, is_repeat: bool) -> _Entry:
     """Raises ValueError if a node would reject a whole request with `reading`."""
     fields = reading._asdict()
     del fields["original_time"]
@@ -61,7 +65,7 @@ def _create_entry(reading: Reading) -> _Entry:
             f"a reading of sensor={reading.sensor[:100]!r} has {len(encoded)} bytes; "
             f"the limit is {_MAX_REQUEST_BYTES}"
         )
-    return _Entry(reading, encoded)
+    return _Entry(reading, encoded, is_repeat)
 
 
 def _is_same_value(first: Value, second: Value) -> bool:
@@ -85,11 +89,12 @@ class Writer:
 
     The source holds the commit point from construction until close(), with a
     watermark `max_disorder` seconds behind its newest reading, or behind the
-    clock while there is none. None means that it does not hold. Without
-    `follows_clock`, the watermark also stays behind set_complete_time().
+    clock while there is none or only repeats. None means that it does not hold.
+    Without `follows_clock`, the watermark also stays behind set_complete_time().
 
     Refusals go to `on_refusal`, on a thread of its own. Without it, or if it
-    raises, the next flush() or close() raises RefusedError.
+    raises, the next flush() or close() raises RefusedError, and so does the next
+    flush() of each other thread that has written since its last one.
 
     If the newest reading of a state, such as a fault, is refused as late, the
     cluster stores its value after the commit point, unless `resend_late` is false.
@@ -116,6 +121,7 @@ class Writer:
                 f"{max_pending_count} must be positive, and "
                 f"max_disorder={max_disorder} must not be negative"
             )
+        self._process_id = os.getpid()
         self._client = client
         self._source = source
         self._max_disorder = max_disorder
@@ -157,8 +163,7 @@ class Writer:
         self._backlogs = BacklogTracker()
         self._last_readings: dict[str, Reading] = {}
         self._last_default_time = 0
-        self._refusals: list[Refusal] = []
-        self._refused_count = 0
+        self._refusals = RefusalLog(self.MAX_KEPT_REFUSAL_COUNT)
         self._error: Optional[BaseException] = None
         self._is_closed = False
         self._is_holding = max_disorder is not None
@@ -199,6 +204,7 @@ class Writer:
         """
         if not isinstance(sensor, str):
             raise TypeError(f"sensor={sensor!r} must be a string")
+        self._raise_if_forked()
         with self._condition:
             self._raise_if_stopped()
             now = time_ns()
@@ -208,14 +214,17 @@ class Writer:
                 time = max(now, self._last_default_time + 1)
                 self._last_default_time = time
             time, value = convert_to_nanoseconds(time), convert_value(value)
+            last_reading = self._last_readings.get(sensor)
             if sequence is None:
-                sequence = compute_next_sequence(
-                    self._last_readings.get(sensor), time, value
-                )
+                sequence = compute_next_sequence(last_reading, time, value)
             reading = Reading(sensor, time, value, operator.index(sequence))
-            self._buffer.append(_create_entry(reading))
+            # A poll repeats the timestamp of an unchanged value, without a backlog.
+            is_repeat = reading == last_reading
+            self._buffer.append(_create_entry(reading, is_repeat))
             self._last_readings[sensor] = reading
-            self._backlogs.record_reading(time, now)
+            if not is_repeat:
+                self._backlogs.record_reading(time, now)
+            self._refusals.register_thread()
             self._written_count += 1
             if self._get_pending_count() > self._max_pending_count:
                 self._wait_until_decided(None, self._may_resume_writing)
@@ -243,6 +252,7 @@ class Writer:
 
         Returns the newest time of those that are not in the late archive yet.
         """
+        self._raise_if_forked()
         with self._condition:
             count = self._written_count
             self._wait_until_decided(
@@ -257,13 +267,12 @@ class Writer:
         After the client's timeout it raises UnavailableError, and the writer
         keeps trying.
         """
+        self._raise_if_forked()
         with self._condition:
+            self._refusals.register_thread()
             self._wait_until_decided(self._client.timeout)
             self._backlogs.record_flush()
-            count, self._refused_count = self._refused_count, 0
-            refusals, self._refusals = self._refusals, []
-        if count:
-            raise RefusedError(count, refusals)
+            self._refusals.raise_refusals()
 
     def close(self) -> None:
         """Flushes, and stops holding the commit point.
@@ -271,7 +280,9 @@ class Writer:
         After UnavailableError, call it again. The writer stays open while readings
         are undecided.
         """
+        self._raise_if_forked()
         with self._condition:
+            self._refusals.unregister_thread()
             while self._get_completed_count() < self._written_count:
                 self._wait_until_decided(self._client.timeout)
             self._is_closed = True
@@ -307,6 +318,13 @@ class Writer:
         has_room = self._get_pending_count() <= self._max_pending_count
         return has_room and self._later_decided_count > 0
 
+    def _raise_if_forked(self) -> None:
+        if self._process_id != os.getpid():
+            raise TwinwarpError(
+                f"the writer of source={self._source!r} has its threads in process "
+                f"{self._process_id}; create a Writer in each process"
+            )
+
     def _raise_if_stopped(self) -> None:
         if self._error:
             raise self._error
@@ -331,11 +349,9 @@ class Writer:
 
     def _keep_refusal(self, refusal: Refusal) -> None:
         with self._condition:
-            if not self._refusals:
+            if self._refusals.is_empty():
                 _LOGGER.warning("refused: %s: %s", refusal.code, refusal.message)
-            self._refused_count += 1
-            if len(self._refusals) < self.MAX_KEPT_REFUSAL_COUNT:
-                self._refusals.append(refusal)
+            self._refusals.add_refusal(refusal)
 
     def _report_refusals(self, refusals: list[Refusal], decided_count: int) -> None:
         for refusal in refusals:
@@ -380,7 +396,7 @@ class Writer:
         if self._is_from_stepped_clock(self._watermark, now):
             self._watermark = self._decided_watermark = self._commit_point
         # After a stall the caller may still have a backlog, older than the clock.
-        newest = max((entry.reading.time for entry in entries), default=now)
+        newest = max((x.reading.time for x in entries if not x.is_repeat), default=now)
         watermark = self._advance_watermark(min(newest, time_limit))
         if monotonic() >= self._archive_retry_time:
             # A longer round would delay the current readings.

@@ -1,12 +1,14 @@
 """The package in python/, against real clusters."""
 
 import math
+import multiprocessing
 import os
 import signal
 import shutil
 import subprocess
 import sys
 import time
+from concurrent.futures import ThreadPoolExecutor
 from datetime import datetime, timezone
 
 import numpy
@@ -62,6 +64,43 @@ def test_idle_writer_lets_the_commit_point_advance(cluster, client):
     with twinwarp.Writer(client, "idle"):
         client.wait_for_commit(datetime.now(timezone.utc))
         assert list_holding_sources(cluster) == {"idle"}
+
+
+def test_repeated_timestamp_lets_the_commit_point_advance(client):
+    def repeat_reading():
+        writer.write(reading.sensor, reading.value, reading.time)
+        writer.flush()
+        return writer._decided_watermark > reading.time
+
+    # Each round then has a repeat.
+    with twinwarp.Writer(client, "poller", flush_interval=3600) as writer:
+        reading = writer.write("weld.current", 1)
+        wait_until(repeat_reading)
+        client.wait_for_commit(reading.time)
+
+
+def test_flush_raises_a_refusal_that_another_thread_has_raised(client):
+    with twinwarp.Writer(client, "threads") as writer, ThreadPoolExecutor() as pool:
+        writer.write("missing", 1)
+        assert isinstance(pool.submit(writer.flush).exception(), twinwarp.RefusedError)
+        with pytest.raises(twinwarp.RefusedError):
+            writer.flush()
+        writer.flush()
+
+
+def test_forked_process_shares_no_connection_or_writer(client):
+    def check_child():
+        client.get_status()
+        assert client.transport._pool is not parent_pool
+        with pytest.raises(twinwarp.TwinwarpError, match="each process"):
+            writer.write("weld.current", 1)
+
+    parent_pool = client.transport._pool
+    with twinwarp.Writer(client, "parent", max_disorder=None) as writer:
+        child = multiprocessing.get_context("fork").Process(target=check_child)
+        child.start()
+        child.join()
+    assert child.exitcode == 0
 
 
 def test_refusals_raise_and_the_rest_is_stored(client):
