@@ -1,11 +1,10 @@
 #include "scenario/extension.h"
 
 #include <algorithm>
-#include <map>
 
 #include "plant/definition/lead_time.h"
-#include "plant/definition/parameters.h"
 #include "scenario/arithmetic.h"
+#include "scenario/change_effects.h"
 #include "scenario/request.h"
 
 namespace twinwarp {
@@ -15,33 +14,6 @@ namespace {
 constexpr int kInitialLeadTimeCount = 4;
 // Of one run of a repetition: 50 h of the reference plant, or 40 s of CPU time.
 constexpr Duration kMaxRepeatedObjectHours = 3'000'000;
-
-// Each is kMinTime without such a change.
-struct ChangeEnds {
-  Time any_change = kMinTime;
-  // A stop, or a parameter that is set again later.
-  Time temporary_change = kMinTime;
-};
-
-// Raises `ends`. Returns whether all of `changes` are stops or watches.
-bool add_change_ends(const std::vector<Reading>& changes, ChangeEnds& ends) {
-  bool has_only_stops = true;
-  std::map<SensorIndex, Time> first_times;
-  for (const Reading& change : changes) {
-    const plant::Parameter parameter = plant::get_parameter(change.sensor);
-    if (parameter == plant::Parameter::kWatch) continue;
-    const bool is_stop = parameter == plant::Parameter::kStopFor;
-    has_only_stops &= is_stop;
-    const Time end =
-        change.time +
-        (is_stop ? parse_duration(change.value.get_string()).value_or(0) : 0);
-    ends.any_change = std::max(ends.any_change, end);
-    if (is_stop ||
-        first_times.try_emplace(change.sensor, end).first->second < end)
-      ends.temporary_change = std::max(ends.temporary_change, end);
-  }
-  return has_only_stops;
-}
 
 // Stops counting beyond kMaxHorizon.
 Time add_working_time(const plant::Schedule& schedule, Time time,
@@ -82,28 +54,34 @@ void extend_horizon(const plant::PlantDefinition& definition,
   if (!request.includes_baseline()) return;
   pb::SettlingPlan plan;
   const bool has_edit = !request.plant_delta().empty();
-  ChangeEnds ends = {.any_change = has_edit ? request.fork_time() : kMinTime};
+  ChangeEffects effects = {.end_time =
+                               has_edit ? request.fork_time() : kMinTime};
   for (const pb::ScenarioRequest& alternative : list_alternatives(request)) {
     const auto changes = convert_request_changes(definition, alternative);
-    plan.add_has_only_stops(add_change_ends(changes.value(), ends) &&
+    plan.add_has_only_stops(effects.add_changes(definition, changes.value()) &&
                             !has_edit);
   }
-  if (ends.any_change == kMinTime) return;
-  plan.set_change_duration(ends.any_change - request.fork_time());
-  plan.set_lead_time(plant::estimate_lead_time(definition));
-  plan.set_min_lead_time(
-      plant::estimate_lead_time(definition, /*queue_occupancy=*/0));
+  if (effects.end_time == kMinTime) return;
+  plan.set_change_duration(effects.end_time - request.fork_time());
+  if (effects.schedule_effect_time != kMinTime) {
+    plan.set_schedule_effect_duration(effects.schedule_effect_time -
+                                      request.fork_time());
+  }
+  plan.set_lead_time(
+      plant::estimate_lead_time(definition, effects.longest_times));
+  plan.set_min_lead_time(plant::estimate_lead_time(
+      definition, effects.longest_times, /*queue_occupancy=*/0));
   plan.set_cycle_time(plant::get_median_cycle_time(definition));
   // A very large buffer is rarely half full.
   const Duration likely_lead_time =
       std::min(plan.lead_time(), 2 * plan.min_lead_time());
   plan.set_min_extended_horizon(
-      add_working_time(schedule, ends.any_change,
+      add_working_time(schedule, effects.end_time,
                        kInitialLeadTimeCount * likely_lead_time) -
       request.fork_time());
   const bool has_late_change =
-      ends.temporary_change != kMinTime &&
-      add_working_time(schedule, ends.temporary_change, plan.lead_time()) >
+      effects.temporary_end_time != kMinTime &&
+      add_working_time(schedule, effects.temporary_end_time, plan.lead_time()) >
           get_window(request).end;
   plan.set_is_extensible(!request.has_extension() &&
                          (has_late_change || !request.alternatives().empty()));

@@ -285,6 +285,8 @@ std::optional<pb::ScenarioRequest> move_fork_time(pb::ScenarioRequest request,
   if (request.has_settling()) {
     request.mutable_settling()->set_change_duration(
         request.settling().change_duration() + delay);
+    request.mutable_settling()->set_schedule_effect_duration(
+        request.settling().schedule_effect_duration() + delay);
   }
   std::vector<std::string*> change_lists = {request.mutable_changes()};
   for (pb::ScenarioAlternative& alternative : *request.mutable_alternatives())

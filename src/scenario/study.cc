@@ -57,6 +57,8 @@ pb::ScenarioRequest begin_study(pb::ScenarioRequest request) {
   }
   const std::uint32_t step_count = count_search_steps(study.search());
   study.mutable_search()->set_high_step(step_count);
+  if (request.window_start() > request.fork_time())
+    study.mutable_search()->set_start_time(request.window_start());
   study.set_planned_run_count((std::bit_width(step_count) + 1) *
                               request.replication_count());
   set_search_stage(request);
@@ -133,6 +135,8 @@ json create_search_change(const pb::Study& study, std::uint32_t step) {
   const std::string parameter = question["parameter"];
   (parameter == "stop_for" ? change : change["set"])[parameter] =
       get_search_value(study.search(), step);
+  if (parameter == "stop_for" && study.search().has_start_time())
+    change["at"] = format_time(study.search().start_time());
   return change;
 }
 

@@ -1,5 +1,6 @@
 #include "api/scenario/scenario_schedule.h"
 
+#include <map>
 #include <nlohmann/json.hpp>
 
 #include "plant/changes/changes.h"
@@ -61,6 +62,38 @@ void apply_schedule_changes(const plant::PlantDefinition& plant,
   }
 }
 
+std::vector<plant::ObjectSchedule> list_live_schedules(
+    const plant::PlantDefinition& plant,
+    const std::vector<ScheduleOverride>& overrides,
+    const plant::PlantDefinition& simulated) {
+  std::vector<plant::ObjectSchedule> schedules =
+      plant::list_object_schedules(simulated);
+  for (const ScheduleOverride& entry : overrides)
+    merge_schedule_override(plant, simulated, entry, schedules[entry.object]);
+  return schedules;
+}
+
+// Returns the main schedule after `changes`, and for each calendar the longest
+// overtime that they set.
+std::vector<plant::Schedule> list_changed_schedules(
+    const plant::PlantDefinition& simulated,
+    const std::vector<plant::ObjectSchedule>& live,
+    const nlohmann::json& changes) {
+  std::vector<plant::ObjectSchedule> changed = live;
+  apply_schedule_changes(simulated, changes, changed);
+  std::map<std::uint16_t, Duration> overtimes;
+  for (std::size_t object = 0; object < live.size(); ++object) {
+    const auto [calendar, overtime] = changed[object];
+    if (calendar != plant::kNoIndex && overtime != live[object].overtime)
+      overtimes[calendar] = std::max(overtimes[calendar], overtime);
+  }
+  std::vector<plant::Schedule> schedules = {
+      plant::find_main_schedule(simulated, changed)};
+  for (const auto& [calendar, overtime] : overtimes)
+    schedules.push_back({simulated.calendars[calendar], overtime});
+  return schedules;
+}
+
 }  // namespace
 
 std::vector<ScheduleOverride> list_schedule_overrides(
@@ -85,9 +118,7 @@ plant::Schedule resolve_main_schedule(
     const std::vector<ScheduleOverride>& overrides,
     const plant::PlantDefinition& simulated, const nlohmann::json& changes) {
   std::vector<plant::ObjectSchedule> schedules =
-      plant::list_object_schedules(simulated);
-  for (const ScheduleOverride& entry : overrides)
-    merge_schedule_override(plant, simulated, entry, schedules[entry.object]);
+      list_live_schedules(plant, overrides, simulated);
   apply_schedule_changes(simulated, changes, schedules);
   return plant::find_main_schedule(simulated, schedules);
 }
@@ -101,19 +132,21 @@ void extend_shift_window(const plant::PlantDefinition& plant,
   const Time fork_time = request.fork_time();
   const plant::Interval original = get_window(request);
   plant::Interval window = original;
+  const auto live = list_live_schedules(plant, overrides, simulated);
   for (const pb::ScenarioRequest& alternative : list_alternatives(request)) {
-    const plant::Schedule schedule = resolve_main_schedule(
-        plant, overrides, simulated,
-        nlohmann::json::parse(alternative.changes(), nullptr,
-                              /*allow_exceptions=*/false));
-    const auto shift = plant::find_shift(schedule.calendar, shift_name,
-                                         fork_time, schedule.overtime);
-    if (!shift.ok() || shift->end <= original.begin ||
-        shift->begin >= original.end)
-      continue;
-    // An alternative has no effect before fork_time.
-    window.begin = std::min(window.begin, std::max(shift->begin, fork_time));
-    window.end = std::max(window.end, shift->end);
+    const auto changes = nlohmann::json::parse(alternative.changes(), nullptr,
+                                               /*allow_exceptions=*/false);
+    for (const plant::Schedule& schedule :
+         list_changed_schedules(simulated, live, changes)) {
+      const auto shift = plant::find_shift(schedule.calendar, shift_name,
+                                           fork_time, schedule.overtime);
+      if (!shift.ok() || shift->end <= original.begin ||
+          shift->begin >= original.end)
+        continue;
+      // An alternative has no effect before fork_time.
+      window.begin = std::min(window.begin, std::max(shift->begin, fork_time));
+      window.end = std::max(window.end, shift->end);
+    }
   }
   request.set_window_start(window.begin);
   request.set_horizon(window.end - fork_time);

@@ -305,6 +305,10 @@ absl::Status convert_change(const PlantDefinition& plant, const Json& change,
   if (change.contains("orders")) {
     return append_orders(plant, change, time, readings);
   }
+  if (change.contains("watch") && change.size() != 1 + change.count("after")) {
+    return absl::InvalidArgumentError(
+        "watch: allows only after beside it; give it a change of its own");
+  }
   TWINWARP_ASSIGN_OR_RETURN(const Targets targets,
                             select_objects(plant, change));
   const auto set_parameter = [&](const std::string& prefix,

@@ -9,6 +9,7 @@
 namespace twinwarp::plant {
 
 Duration estimate_lead_time(const PlantDefinition& plant,
+                            const ProcessTimes& longer_times,
                             double queue_occupancy) {
   // Prevents overflow.
   constexpr double kMaxLeadTime = 52 * kWeek;
@@ -29,9 +30,17 @@ Duration estimate_lead_time(const PlantDefinition& plant,
     // Sinks and transfers may have no limit.
     const bool has_queue = object.type == ObjectType::kBuffer ||
                            object.type == ObjectType::kConveyor;
+    Duration process_time = object.parameters.process_time.mean;
+    if (const auto entry = longer_times.find(index);
+        entry != longer_times.end()) {
+      // The link to a transfer has its travel time.
+      const Duration link_time =
+          object.type == ObjectType::kTransfer ? object.inputs[0].delay : 0;
+      process_time = std::max(process_time, entry->second - link_time);
+    }
     const double duration =
         remaining_time +
-        std::max(static_cast<double>(object.parameters.process_time.mean),
+        std::max(static_cast<double>(process_time),
                  has_queue
                      ? cycle_time * object.parameters.capacity * queue_occupancy
                      : 0);

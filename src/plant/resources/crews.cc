@@ -87,6 +87,9 @@ void set_repair_priority(Step& step, std::uint32_t priority) {
 void set_remaining_repair_time(Step& step, Duration duration) {
   step.upsert_record<StoppageRecord>().repair_time = step.get_time() + duration;
   update_conditions(step);
+  if (!step.is_live() &&
+      step.get_view().find_record<RepairRequestRecord>() != nullptr)
+    step.upsert_record<RepairWorkRecord>();
 }
 
 void sample_reported_repair(Step& step, Time start_time) {

@@ -16,7 +16,8 @@ struct RepairRequestRecord {
   std::uint64_t has_member = 0;
 };
 
-// In the live twin, beside a RepairRequestRecord that the crew has answered.
+// Beside a RepairRequestRecord that the crew has answered in the live twin, or
+// whose time is set. A forecast so has none for a failure that it samples.
 struct RepairWorkRecord {
   static constexpr RecordKind kKind = RecordKind::kRepairWork;
 

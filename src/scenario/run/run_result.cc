@@ -8,6 +8,7 @@
 #include "plant/kpi/bottleneck.h"
 #include "plant/kpi/deadlock.h"
 #include "plant/kpi/station_load.h"
+#include "plant/kpi/stoppage_digest.h"
 #include "plant/orders/due_orders.h"
 
 namespace twinwarp {
@@ -113,6 +114,7 @@ void merge_all_but_samples(const pb::RunResult& part, pb::RunResult& merged) {
         (*merged.mutable_profile()->mutable_lp_costs())[entry.first];
   merged.mutable_profile()->MergeFrom(profile);
   merged.mutable_values()->MergeFrom(part.values());
+  merged.set_stoppage_digest(merged.stoppage_digest() + part.stoppage_digest());
   merged.mutable_waits()->append(part.waits());
   merged.mutable_due_evidence()->append(part.due_evidence());
   for (int scope = 0; scope < part.final_contents_size(); ++scope)
@@ -203,6 +205,7 @@ void KpiRecorder::record_final_state(const Snapshot& snapshot) {
   set_part_totals(plant::count_parts(*definition_, snapshot), outcome);
   for (const std::int64_t count : count_scope_contents(*definition_, snapshot))
     result_.add_final_contents(count);
+  result_.set_stoppage_digest(plant::compute_stoppage_digest(snapshot));
   for (const auto& departure : plant::list_departures(*definition_, snapshot)) {
     // The live twin may have watched the same body.
     if (departure.time <= fork_time_) continue;

@@ -71,6 +71,8 @@ bool is_difference_steady(const pb::ScenarioResult& result, bool has_only_stops,
            std::max(1.0, kSteadyJobShare * (baseline[0] + baseline[1]));
   };
   const bool is_content_steady = is_negligible(contents[1] - contents[0]);
+  // So may one that ships nothing while its contents grow.
+  if (!is_content_steady && baseline[1] + jobs[1] == 0) return false;
   if (has_only_stops) {
     // A backlog can drain too slowly for a short check period to show it.
     return is_content_steady && is_negligible(jobs[0] + jobs[1]) &&
@@ -91,6 +93,8 @@ pb::SettlingSample measure_settling(const pb::ScenarioRequest& request,
   pb::SettlingSample sample;
   sample.set_content_difference(run.final_contents(0) -
                                 baseline.final_contents(0));
+  sample.set_has_unfinished_stoppage(run.stoppage_digest() !=
+                                     baseline.stoppage_digest());
   // An edited plant may have further areas.
   for (int scope = 0; scope < baseline.final_contents_size(); ++scope) {
     sample.set_max_content_difference(
@@ -114,7 +118,10 @@ pb::SettlingSample measure_settling(const pb::ScenarioRequest& request,
   const Time change_end = request.fork_time() + plan.change_duration();
   sample.set_excess_duration(measure_working_time(run, times[0], end) -
                              (change_end - times[0]) - lead_time);
-  if (times.size() == 1) return sample;
+  // The difference is also steady before a new schedule first has an effect.
+  if (times.size() == 1 ||
+      times[1] < request.fork_time() + plan.schedule_effect_duration())
+    return sample;
   sample.set_excess_check_duration(measure_working_time(run, times[1], end) -
                                    lead_time);
   times.push_back(end);
@@ -146,6 +153,7 @@ pb::ScenarioResult::Settling evaluate_settling(
   settling.set_is_settled(
       !request.has_settling() ||
       (compute_sample_mean(result, &Sample::excess_duration) >= 0 &&
+       compute_sample_mean(result, &Sample::has_unfinished_stoppage) == 0 &&
        (has_equal_contents ||
         is_difference_steady(
             result, request.settling().has_only_stops(alternative_index),
