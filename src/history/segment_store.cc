@@ -299,8 +299,10 @@ std::vector<LpIndex> SegmentStore::list_lps() const {
 void SegmentStore::release_segments(LpIndex begin, LpIndex end) {
   WriteBatch batch;
   batch.erase_range(get_segment_key({begin, 0}), get_segment_key({end, 0}));
-  for (const LpIndex lp : list_lps()) {
-    if (lp < begin || lp >= end) continue;
+  for (auto entry = indexes_.lower_bound(begin);
+       entry != indexes_.end() && entry->first < end;) {
+    // write_indexes erases the entry.
+    const LpIndex lp = (entry++)->first;
     indexes_[lp].clear();
     write_indexes(lp, batch);
   }

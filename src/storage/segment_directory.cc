@@ -85,6 +85,7 @@ absl::Status SegmentDirectory::write_segments(std::uint64_t lp,
     unsynced_directories_.insert(directory);
   }
   linked_file->second = path;
+  if (stored_lps_) stored_lps_->insert(lp);
   unsynced_files_.insert(path);
   if (std::ranges::any_of(segments, [&](const auto& entry) {
         return file.has_segment(entry.first);
@@ -130,12 +131,21 @@ absl::Status SegmentDirectory::erase_segments(std::string_view begin,
     return erase_lp_segments(first_lp, root_ / std::to_string(first_lp),
                              decode_key(begin, 1), decode_key(end, 1));
   }
-  TWINWARP_ASSIGN_OR_RETURN(const auto lps, list_numbered_files(root_));
-  for (const auto& [lp, directory] : lps) {
-    if (lp < first_lp || lp > last_lp) continue;
-    TWINWARP_RETURN_IF_ERROR(erase_lp_segments(
-        lp, directory, lp == first_lp ? decode_key(begin, 1) : 0,
-        lp == last_lp ? decode_key(end, 1) : kMaxIndex));
+  if (!stored_lps_) {
+    TWINWARP_ASSIGN_OR_RETURN(const auto lps, list_numbered_files(root_));
+    stored_lps_.emplace();
+    for (const auto& [lp, directory] : lps) stored_lps_->insert(lp);
+  }
+  for (auto lp = stored_lps_->lower_bound(first_lp);
+       lp != stored_lps_->end() && *lp <= last_lp;) {
+    const std::uint64_t begin_index =
+        *lp == first_lp ? decode_key(begin, 1) : 0;
+    const std::uint64_t end_index =
+        *lp == last_lp ? decode_key(end, 1) : kMaxIndex;
+    TWINWARP_RETURN_IF_ERROR(erase_lp_segments(*lp, root_ / std::to_string(*lp),
+                                               begin_index, end_index));
+    lp = begin_index == 0 && end_index == kMaxIndex ? stored_lps_->erase(lp)
+                                                    : std::next(lp);
   }
   return absl::OkStatus();
 }

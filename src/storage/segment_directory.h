@@ -58,6 +58,9 @@ class SegmentDirectory {
   // For each LP, the file that was written last, whose directory entries this
   // process has synced. A killed predecessor may not have done so.
   std::map<std::uint64_t, std::filesystem::path> linked_files_;
+  // The LPs that may have a directory, from the first erasure of several LPs
+  // on. A node erases hundreds of such ranges in each epoch.
+  std::optional<std::set<std::uint64_t>> stored_lps_;
 };
 
 }  // namespace twinwarp
