@@ -33,4 +33,4 @@ all remembered pages, is listed as rejected, because a rush order looks the same
 | 1,000 | 10,000 | 2.1 | 94% | 314 |
 
 A source now limits that product to two million, but always takes one full request. Counting a full table in the event-rate limit would refuse fast plants that have no orders.
-A change that speeds up a line with a large plan is not checked.
+A change that speeds up a line with a large plan [has the same limit](bugs/faster_line_with_large_plan.md).

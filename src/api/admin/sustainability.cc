@@ -10,6 +10,7 @@
 #include "plant/definition/event_rate.h"
 #include "plant/definition/parameters.h"
 #include "plant/definition/sensors.h"
+#include "plant/orders/order_limit.h"
 #include "plant/state/records.h"
 
 namespace twinwarp {
@@ -19,9 +20,11 @@ constexpr const char* kOverridesFunction = "parameter_overrides";
 constexpr const char* kPendingChangesFunction = "pending_changes";
 constexpr int kMaxRateCheckCount = 100;
 
+// Of an object with changes, or of a source with a large plan of orders.
 struct ObjectOverride {
   ObjectIndex object = 0;
   std::uint32_t is_removed = 0;
+  std::uint64_t planned_order_count = 0;
   plant::Parameters parameters;
 };
 
@@ -36,7 +39,12 @@ std::string list_overrides(const PlantVersion& version,
         version.get_definition().objects[entry.object];
     const plant::StateView state(entry.bytes);
     const plant::Core& core = state.get_core();
-    if (!core.has_condition(plant::kHasOverrides | plant::kIsRemoved) ||
+    const std::uint32_t order_count =
+        plant::has_orders(state)
+            ? state.copy_record<plant::OrderTableRecord>().planned_count
+            : 0;
+    if ((!core.has_condition(plant::kHasOverrides | plant::kIsRemoved) &&
+         order_count <= plant::kMaxOrdersPerRequest) ||
         !object.is_declared()) {
       continue;
     }
@@ -44,7 +52,7 @@ std::string list_overrides(const PlantVersion& version,
     append_record(
         records,
         ObjectOverride{
-            entry.object, core.has_condition(plant::kIsRemoved),
+            entry.object, core.has_condition(plant::kIsRemoved), order_count,
             record != nullptr ? record->parameters : object.parameters});
   }
   return records;
@@ -86,6 +94,42 @@ bool has_announced_edit(const LiveParameters& live) {
   });
 }
 
+// Fails if a source would become too fast for the orders that it has accepted.
+absl::Status check_order_rates(const LiveParameters& live,
+                               const plant::PlantDefinition& plant,
+                               const plant::ParameterOverrides& overrides) {
+  auto sources = decode_records<ObjectOverride>(live.overrides);
+  std::erase_if(sources, [&](const ObjectOverride& source) {
+    return source.planned_order_count <= plant::kMaxOrdersPerRequest ||
+           source.object >= plant.objects.size();
+  });
+  if (sources.empty()) return absl::OkStatus();
+  const std::vector<double> former_rates = plant::bound_part_rates(
+      *live.plant, convert_overrides(live, *live.plant));
+  const std::vector<double> rates = plant::bound_part_rates(plant, overrides);
+  for (const ObjectOverride& source : sources) {
+    const double rate = rates[source.object];
+    if (rate <= std::max(former_rates[source.object], 1.0)) continue;
+    const std::size_t max_count = plant::compute_sustainable_order_count(
+        static_cast<Duration>(kSecond / rate));
+    if (source.planned_order_count <= max_count) continue;
+    return absl::InvalidArgumentError(fmt::format(
+        "source \"{}\" would start up to {:.0f} bodies/s, at which the live "
+        "twin sustains {} planned orders, but it has {}; cancel orders first",
+        plant.objects[source.object].name, rate, max_count,
+        source.planned_order_count));
+  }
+  return absl::OkStatus();
+}
+
+absl::Status check_rates(const LiveParameters& live,
+                         const plant::PlantDefinition& plant,
+                         const plant::ParameterOverrides& overrides) {
+  TWINWARP_RETURN_IF_ERROR(
+      plant::check_event_rate(plant, overrides, live.node_count));
+  return check_order_rates(live, plant, overrides);
+}
+
 // Skips the instants before `own_changes` first make an object faster.
 absl::Status check_timeline(const LiveParameters& live,
                             const plant::PlantDefinition& plant,
@@ -93,10 +137,7 @@ absl::Status check_timeline(const LiveParameters& live,
                             bool includes_announced) {
   plant::ParameterOverrides overrides = convert_overrides(live, plant);
   bool has_effect = own_changes.empty();
-  if (has_effect) {
-    TWINWARP_RETURN_IF_ERROR(
-        plant::check_event_rate(plant, overrides, live.node_count));
-  }
+  if (has_effect) TWINWARP_RETURN_IF_ERROR(check_rates(live, plant, overrides));
   const std::vector<Reading> changes =
       merge_pending_changes(live, plant, own_changes, includes_announced);
   int check_count = 0;
@@ -120,8 +161,7 @@ absl::Status check_timeline(const LiveParameters& live,
           "an edit of the plant, its rate is unknown");
     has_effect |= is_own_faster;
     if (!is_faster || !has_effect) continue;
-    TWINWARP_RETURN_IF_ERROR(
-        plant::check_event_rate(plant, overrides, live.node_count));
+    TWINWARP_RETURN_IF_ERROR(check_rates(live, plant, overrides));
   }
   return absl::OkStatus();
 }
@@ -222,7 +262,7 @@ void query_live_parameters(ApiContext& context, Callback<LiveParameters> done) {
 plant::ParameterOverrides convert_overrides(
     const LiveParameters& live, const plant::PlantDefinition& plant) {
   plant::ParameterOverrides overrides;
-  for (const auto& [index, is_removed, parameters] :
+  for (const auto& [index, is_removed, order_count, parameters] :
        decode_records<ObjectOverride>(live.overrides)) {
     if (index >= plant.objects.size()) continue;
     const plant::ObjectDefinition& former = live.plant->objects[index];

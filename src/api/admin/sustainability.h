@@ -61,7 +61,8 @@ plant::ParameterOverrides convert_overrides(
 
 // Thread-safe. `own_changes` is an Announcement, or empty if `plant` is an
 // edit. Fails as plant::check_event_rate does if an instant from their effect
-// on is unsustainable, even if a later one undoes it. If that depends on
+// on is unsustainable, even if a later one undoes it, or if a source would be
+// too fast for its planned orders. If that depends on
 // another change that is only announced, the code is kUnavailable, as it is
 // for a change that makes an object faster while an edit is announced.
 absl::Status check_sustainability(const LiveParameters& live,

@@ -4,6 +4,7 @@
 #include "plant/flow/jobs.h"
 #include "plant/orders/due_orders.h"
 #include "plant/orders/evicted_orders.h"
+#include "plant/orders/order_limit.h"
 #include "plant/orders/sequence_wrap.h"
 #include "plant/tracking/directory.h"
 
@@ -87,14 +88,11 @@ void delay_source_part(Step& step, Duration delay = 1) {
       std::max(slot.ready_clock, step.get_core().work_clock + delay);
 }
 
-// The live twin records the whole table for each body that starts.
 std::size_t compute_max_planned_count(const Step& step) {
-  constexpr Duration kRecordingTimePerOrder = 500;
   if (!step.is_live()) return kMaxPlannedOrderCount;
-  const Duration interval = std::max(step.get_parameters().process_time.mean,
-                                     step.get_object().section.line_interval);
-  return std::clamp<std::size_t>(interval / kRecordingTimePerOrder,
-                                 kMaxOrdersPerRequest, kMaxPlannedOrderCount);
+  return compute_sustainable_order_count(
+      std::max(step.get_parameters().process_time.mean,
+               step.get_object().section.line_interval));
 }
 
 // Returns whether `change`, whose ID is not in the table, adds an order.

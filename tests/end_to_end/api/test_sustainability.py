@@ -6,6 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from local_cluster import parse_time, wait_until
+from support.api_contract import check_error
 
 LINE_NAMES = ("restored", "edited", "sequential", "concurrent")
 
@@ -128,3 +129,23 @@ def test_uncommitted_change_is_checked_after_a_restart(start_cluster):
     assert (
         set_parameters(cluster, "edited-1", 2, "50s", travel_time="1ms").status == 400
     )
+
+
+def test_change_that_is_too_fast_for_the_planned_orders_is_refused(start_cluster):
+    objects = create_line("line")
+    objects[0]["interval"] = "1s"
+    objects[1]["travel_time"] = objects[2]["travel_time"] = "1ms"
+    plant = {"format": 1, "objects": objects}
+    cluster = start_cluster("--forecast-horizon=0s", plant=plant, node_count=1)
+    for first in (0, 10_000):
+        orders = [
+            {"id": f"V{index}", "sequence": index}
+            for index in range(first, first + 10_000)
+        ]
+        response = post_until_decided(cluster, "/v1/orders", {"orders": orders})
+    cluster.wait_for_commit(parse_time(response.json["time"]))
+
+    refusal = set_parameters(cluster, "line-in", interval="5ms")
+
+    check_error(refusal, 400, "invalid", "sustains 10000 planned orders")
+    assert set_parameters(cluster, "line-in", interval="100ms").status == 200
