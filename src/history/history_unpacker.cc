@@ -52,11 +52,13 @@ absl::Status HistoryUnpacker::open_block(std::string_view block) {
 
 absl::StatusOr<bool> HistoryUnpacker::unpack_entries(Time time,
                                                      std::size_t max_count,
-                                                     Segment* entries) {
-  for (; !is_damaged_; --max_count) {
+                                                     const EntrySink* sink) {
+  // Copying this much takes about as long as handling an entry.
+  constexpr std::size_t kStateBytesPerEntry = 4096;
+  for (std::size_t count = 0; !is_damaged_;) {
     if (!has_entry_through(time)) return false;
-    if (max_count == 0) return true;
-    unpack_entry(time, entries);
+    if (count >= max_count) return true;
+    count += 1 + unpack_entry(time, sink) / kStateBytesPerEntry;
     if (--remaining_count_ > 0) read_header();
   }
   return absl::DataLossError("packed history has inconsistent streams");
@@ -148,24 +150,24 @@ void HistoryUnpacker::read_header() {
   }
 }
 
-void HistoryUnpacker::unpack_entry(Time time, Segment* entries) {
+std::size_t HistoryUnpacker::unpack_entry(Time time, const EntrySink* sink) {
   packed::Object& object = objects_[position_];
   if ((template_.flags & packed::kEventFlag) != 0) {
     packed::EventWords words{};
     apply_template(words, object);
     const Event event = packed::convert_from_words(words, time_, object.index);
     object.due_time = event.time;
-    if (entries != nullptr) {
-      entries->events.push_back(event);
+    if (sink != nullptr) {
+      sink->add_event(event);
     } else if (event.time > time) {
       pending_events_.push_back(event);
     }
-    return;
+    return 0;
   }
   if ((template_.flags & packed::kResizeFlag) != 0) {
     const std::uint64_t size = read_varint(packed::kArguments);
     is_damaged_ |= size > kStateHeaderSize + kMaxStateSize;
-    if (is_damaged_) return;
+    if (is_damaged_) return 0;
     const std::size_t word_count = packed::count_words(size);
     for (std::size_t index = word_count; index < object.words.size(); ++index) {
       recent_.add_word(object.words[index]);
@@ -174,9 +176,9 @@ void HistoryUnpacker::unpack_entry(Time time, Segment* entries) {
     object.size = size;
   }
   apply_template(object.words, object);
-  if (entries != nullptr && is_selected(object)) {
-    entries->changes.push_back({time_, object.copy_state()});
-  }
+  if (sink == nullptr || is_damaged_ || !is_selected(object)) return 0;
+  sink->add_change(time_, object);
+  return object.size;
 }
 
 void HistoryUnpacker::apply_template(std::span<packed::Word> words,
@@ -264,8 +266,13 @@ absl::Status unpack_from_checkpoint(Segment& segment) {
   TWINWARP_RETURN_IF_ERROR(
       unpacker.open_block(std::exchange(segment.packed_history, {})));
   EntryLog<StateChange> later_changes = std::exchange(segment.changes, {});
+  const HistoryUnpacker::EntrySink sink = {
+      [&](Time time, const packed::Object& object) {
+        segment.changes.push_back({time, object.copy_state()});
+      },
+      [&](const Event& event) { segment.events.push_back(event); }};
   TWINWARP_RETURN_IF_ERROR(
-      unpacker.unpack_entries(kMaxTime, SIZE_MAX, &segment).status());
+      unpacker.unpack_entries(kMaxTime, SIZE_MAX, &sink).status());
   segment.changes.append_log(std::move(later_changes));
   return absl::OkStatus();
 }

@@ -3,6 +3,7 @@
 #include <array>
 #include <cstddef>
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <span>
@@ -19,8 +20,14 @@ namespace twinwarp {
 // Decodes a block of a HistoryPacker, in time order. Errors are kDataLoss.
 class HistoryUnpacker {
  public:
+  // An argument is valid only during its call.
+  struct EntrySink {
+    std::function<void(Time, const packed::Object&)> add_change;
+    std::function<void(const Event&)> add_event;
+  };
+
   // `states` are those at the start of the block. If `object` is set, the
-  // changes and states of the others are not appended.
+  // changes and states of the others are not passed to a sink.
   explicit HistoryUnpacker(std::span<const ObjectState> states,
                            std::optional<ObjectIndex> object = std::nullopt);
 
@@ -33,13 +40,14 @@ class HistoryUnpacker {
     return remaining_count_ > 0 && time_ <= time;
   }
 
-  // Decodes at most `max_count` entries through `time`, and appends them to
-  // `entries` unless that is null. Returns whether more remain through `time`.
+  // Decodes entries through `time`, and passes them to `sink` unless that is
+  // null. Stops after `max_count`, in which a large state that it passes counts
+  // as many. Returns whether more remain through `time`.
   absl::StatusOr<bool> unpack_entries(Time time, std::size_t max_count,
-                                      Segment* entries);
+                                      const EntrySink* sink);
 
   // These two describe the result of the decoded entries. The second requires
-  // that none was appended.
+  // that none was passed to a sink.
   std::span<const packed::Object> get_objects() const { return objects_; }
   std::span<const Event> get_pending_events() const { return pending_events_; }
 
@@ -69,7 +77,8 @@ class HistoryUnpacker {
   void read_template();
   // Sets template_, time_ and position_ for the next entry.
   void read_header();
-  void unpack_entry(Time time, Segment* entries);
+  // Returns the size of the state that `sink` got, or 0.
+  std::size_t unpack_entry(Time time, const EntrySink* sink);
   void apply_template(std::span<packed::Word> words, packed::Object& object);
 
   bool is_selected(const packed::Object& object) const {

@@ -38,14 +38,18 @@ void take_chunks(const EntryLog<Entry>& entries,
 
 }  // namespace
 
+void SegmentVisitor::visit_change(Time time, ObjectIndex object,
+                                  std::string_view state) {
+  const StateChange change = {time, {object, std::string(state)}};
+  visit_changes({&change, 1});
+}
+
 void SegmentVisitor::visit_unpacked_state(Time time,
                                           const HistoryUnpacker& unpacker) {
-  std::vector<StateChange> changes;
   for (const packed::Object& object : unpacker.get_objects()) {
     if (object.index == selection_.object.value_or(object.index))
-      changes.push_back({time, object.copy_state()});
+      visit_change(time, object.index, object.get_state());
   }
-  visit_changes(changes);
   visit_events(unpacker.get_pending_events());
 }
 
@@ -66,7 +70,12 @@ absl::Status PackedHistoryScan::open_history(
 
 absl::StatusOr<bool> PackedHistoryScan::scan_part(SegmentVisitor& visitor) {
   const SegmentSelection selection = visitor.get_selection();
-  Segment entries;
+  std::vector<Event> events;
+  const HistoryUnpacker::EntrySink sink = {
+      [&](Time time, const packed::Object& object) {
+        visitor.visit_change(time, object.index, object.get_state());
+      },
+      [&](const Event& event) { events.push_back(event); }};
   TWINWARP_ASSIGN_OR_RETURN(
       bool has_entries,
       compacted_time_
@@ -74,16 +83,13 @@ absl::StatusOr<bool> PackedHistoryScan::scan_part(SegmentVisitor& visitor) {
                                       nullptr)
           : unpacker_->unpack_entries(
                 selection.to, kScanStepEntryCount / (selection.object ? 1 : 4),
-                &entries));
+                &sink));
   if (compacted_time_ && !has_entries) {
     visitor.visit_unpacked_state(*compacted_time_, *unpacker_);
     compacted_time_.reset();
     has_entries = unpacker_->has_entry_through(selection.to);
   }
-  entries.changes.visit_entries(
-      [&](auto changes) { visitor.visit_changes(changes); });
-  entries.events.visit_entries(
-      [&](auto events) { visitor.visit_events(events); });
+  visitor.visit_events(events);
   return has_entries;
 }
 

@@ -5,6 +5,7 @@
 #include <memory>
 #include <optional>
 #include <span>
+#include <string_view>
 
 #include "history/history_unpacker.h"
 #include "history/segment.h"
@@ -72,6 +73,8 @@ class SegmentVisitor {
   virtual void take_checkpoint(LpState&& checkpoint) {
     visit_checkpoint(checkpoint);
   }
+  virtual void visit_change(Time time, ObjectIndex object,
+                            std::string_view state);
   // Replaces the packed entries through `time`, which `unpacker` has decoded.
   virtual void visit_unpacked_state(Time time, const HistoryUnpacker& unpacker);
 
@@ -81,6 +84,19 @@ class SegmentVisitor {
 
  private:
   SegmentSelection selection_;
+};
+
+// For a visitor that handles one change at a time, and needs no copy of it.
+class ChangeVisitor : public SegmentVisitor {
+ public:
+  using SegmentVisitor::SegmentVisitor;
+
+  void visit_change(Time time, ObjectIndex object,
+                    std::string_view state) override = 0;
+  void visit_changes(std::span<const StateChange> changes) final {
+    for (const auto& [time, state] : changes)
+      visit_change(time, state.object, state.bytes);
+  }
 };
 
 // Visits Segment::packed_history in steps of bounded cost.

@@ -6,10 +6,12 @@
 #include <algorithm>
 #include <bit>
 #include <map>
+#include <numeric>
 #include <random>
 
 #include "base/compression.h"
 #include "history/codec.h"
+#include "history/history_packer.h"
 #include "history/segment_layout.h"
 #include "history/segment_sealer.h"
 #include "history/segment_store.h"
@@ -398,6 +400,37 @@ TEST(SegmentTest, SealingPacksTheEntriesWithoutLoss) {
       expect_equal_states(restore_encoded(encoded, time), expected);
     }
   }
+}
+
+TEST(SegmentTest, AStepOfAPackedScanPassesABoundedSizeOfStates) {
+  constexpr std::size_t kStateBytes = 1 << 20;
+  constexpr std::uint64_t kChangeCount = 100;
+  Segment segment;
+  segment.checkpoint.snapshot.objects = {{0, std::string(kStateBytes, 'x')}};
+  HistoryPacker packer(segment.checkpoint.snapshot);
+  for (std::uint64_t index = 1; index <= kChangeCount; ++index) {
+    const ChangedWord word = {.offset = 0, .value = index};
+    const HistoryPacker::Entry entry = {.time = static_cast<Time>(index),
+                                        .state_size = kStateBytes,
+                                        .words = {&word, 1}};
+    packer.pack_entries({&entry, 1});
+  }
+  segment.packed_history = packer.encode_block();
+  struct ByteCounter : SegmentVisitor {
+    using SegmentVisitor::SegmentVisitor;
+    void visit_changes(std::span<const StateChange> changes) override {
+      for (const StateChange& change : changes)
+        step_bytes.back() += change.state.bytes.size();
+    }
+    std::vector<std::size_t> step_bytes = {0};
+  } counter(SegmentSelection{});
+
+  for (SegmentScan scan; scan.scan_part(segment, counter);)
+    counter.step_bytes.push_back(0);
+
+  EXPECT_EQ(std::reduce(counter.step_bytes.begin(), counter.step_bytes.end()),
+            kChangeCount * kStateBytes);
+  EXPECT_LE(std::ranges::max(counter.step_bytes), 4 * kStateBytes);
 }
 
 TEST(SegmentTest, SealingALargeSegmentKeepsOnlyItsLastPieceInMemory) {

@@ -56,7 +56,8 @@ class ObservedPlant {
   void add_entries(const std::vector<ObjectState>& previous) {
     for (const ObjectState& state : snapshot_.objects) {
       if (previous.empty() || previous[state.object] != state)
-        observer_.add_change({snapshot_.time, state});
+        observer_.add_change(version_, snapshot_.time, state.object,
+                             state.bytes);
     }
     for (const Event& event : snapshot_.pending_events) {
       if (event.send_time == snapshot_.time) observer_.add_event(event);
@@ -164,6 +165,22 @@ TEST(FeedEventTest, ListsTheObjectsThatAPartPassesInZeroTime) {
   EXPECT_THAT(steps, testing::ElementsAre("departed weld", "entered queue",
                                           "departed queue", "entered out",
                                           "departed out"));
+}
+
+TEST(FeedEventTest, ConsumerOfALongBufferHasTheStateAfterEachInstant) {
+  ObservedPlant plant(plant::format_plant_file(R"(
+      {"name": "in", "type": "source", "interval": "700ms", "next": ["store"]},
+      {"name": "store", "type": "buffer", "capacity": 200, "initial_parts": 100,
+       "next": ["weld"]},
+      {"name": "weld", "type": "station", "cycle_time": "1s", "next": ["out"]},
+      {"name": "out", "type": "sink"})"));
+  ConsumerState consumer(plant);
+  constexpr Time kEndTime = kTestStartTime + kMinute;
+  while (plant.get_snapshot().time < kEndTime) {
+    for (const auto& event : plant.run_next_instant(kEndTime))
+      ASSERT_NO_FATAL_FAILURE(consumer.apply_event(event));
+    ASSERT_TRUE(consumer == ConsumerState(plant));
+  }
 }
 
 TEST(EventCursorTest, ParsesOnlyItsOwnTextOfTheSameCluster) {

@@ -2,17 +2,19 @@
 
 #include <map>
 #include <optional>
-#include <span>
+#include <string>
+#include <string_view>
 #include <vector>
 
 #include "api/events/fact_change.h"
-#include "history/entry_log.h"
 #include "model/plant_version.h"
+#include "plant/tracking/tracking_records.h"
 
 namespace twinwarp {
 
 // Derives the FactChanges of one LP from its stored states and events, within
-// one version of the plant. Runs no event handler.
+// one version of the plant. Runs no event handler. Of a state it keeps only
+// the difference to its predecessor, since states may have megabytes.
 class LpObserver {
  public:
   // Begins at `time`, without objects.
@@ -23,7 +25,8 @@ class LpObserver {
 
   // Entries through get_time() build the initial state; later ones are queued.
   // The changes of each object must be added in time order.
-  void add_change(StateChange change);
+  void add_change(const PlantVersion& plant, Time time, ObjectIndex index,
+                  std::string_view state);
   void add_event(const Event& event);
 
   // Appends each current fact, but no counter, with `time` and `count`.
@@ -37,19 +40,39 @@ class LpObserver {
                       std::vector<FactChange>& changes);
 
  private:
+  // What a state says about the parts in transit to its object. Absent for a
+  // failed object without a state, which has no such parts.
+  using Announcements = std::optional<std::vector<plant::InTransitRecord>>;
+
+  struct StateFacts {
+    std::vector<plant::PartId> held_parts;
+    std::vector<FactChange> other_facts;
+  };
   struct Object {
-    // Of this object alone, with the parts in transit to it.
-    Snapshot snapshot;
-    // Those of `snapshot`, if they have been computed.
-    std::optional<std::vector<FactChange>> facts;
+    std::vector<plant::PartId> list_parts_in_transit() const;
+
+    // Until the object's first queued entry. Most objects have none.
+    std::optional<std::string> initial_state = "";
+    // Of the state that was added last, which may be queued.
+    StateFacts last_facts;
+    // These two are for the last applied entry.
+    Announcements announcements;
+    std::vector<Event> pending_events;
   };
   // What happens to one object at one instant.
   struct Update {
-    std::optional<std::string> state;
+    bool has_state = false;
+    // These three require has_state.
+    std::vector<FactChange> state_difference;
+    Announcements announcements;
+    plant::DiscrepancyRecord last_discrepancy;
     std::vector<Event> sent_parts;
   };
 
-  Object& get_object(ObjectIndex index);
+  static StateFacts compute_facts(const PlantVersion& version,
+                                  ObjectIndex object, std::string_view bytes);
+  // Replaces the object's initial_state by its facts.
+  Object& load_object(const PlantVersion& plant, ObjectIndex index);
 
   Time time_;
   std::map<ObjectIndex, Object> objects_;

@@ -23,7 +23,7 @@ using ObserverCache = std::map<LpIndex, std::unique_ptr<LpObserver>>;
 // Its result is an array of FactChanges. A version switch counts as the end of
 // all facts of the earlier version, which a query of that instant lists, and
 // the start of all facts of the later one. Both are 1 ns after the switch.
-class FactMapper : public SegmentMapper, private SegmentVisitor {
+class FactMapper : public SegmentMapper, private ChangeVisitor {
  public:
   // `cache` may be null.
   FactMapper(const ApiContext& context, const MapArguments& arguments,
@@ -34,10 +34,9 @@ class FactMapper : public SegmentMapper, private SegmentVisitor {
   SegmentVisitor& get_visitor() override { return *this; }
 
   std::optional<std::string> finish_mapping() override {
-    const PlantVersion& plant = get_plant_version(context_, arguments_.version);
     if (const int count = std::exchange(initial_fact_count_, 0); count != 0)
-      observer_->list_facts(plant, arguments_.from + 1, count, changes_);
-    if (observer_->advance_toward(plant, arguments_.to, changes_))
+      observer_->list_facts(plant_, arguments_.from + 1, count, changes_);
+    if (observer_->advance_toward(plant_, arguments_.to, changes_))
       return std::nullopt;
     if (cache_ != nullptr) (*cache_)[arguments_.lp] = std::move(observer_);
     return std::string(get_array_bytes(changes_));
@@ -46,12 +45,12 @@ class FactMapper : public SegmentMapper, private SegmentVisitor {
  private:
   FactMapper(const ApiContext& context, const MapArguments& arguments,
              ObserverCache* cache, std::unique_ptr<LpObserver> cached)
-      : SegmentVisitor({.to = arguments.to,
-                        .has_checkpoint = !cached,
-                        .has_readings = false,
-                        .compacted_time = arguments.from,
-                        .skipped_time = cached ? arguments.from : kMinTime}),
-        context_(context),
+      : ChangeVisitor({.to = arguments.to,
+                       .has_checkpoint = !cached,
+                       .has_readings = false,
+                       .compacted_time = arguments.from,
+                       .skipped_time = cached ? arguments.from : kMinTime}),
+        plant_(get_plant_version(context, arguments.version)),
         arguments_(arguments),
         cache_(cache),
         observer_(cached ? std::move(cached)
@@ -82,14 +81,13 @@ class FactMapper : public SegmentMapper, private SegmentVisitor {
 
   void visit_checkpoint(const LpState& checkpoint) override {
     for (const ObjectState& state : checkpoint.snapshot.objects)
-      observer_->add_change({kMinTime, state});
+      observer_->add_change(plant_, kMinTime, state.object, state.bytes);
     for (const Event& event : checkpoint.snapshot.pending_events)
       observer_->add_event(event);
   }
-  void visit_changes(std::span<const StateChange> changes) override {
-    for (const StateChange& change : changes) {
-      if (is_selected(change.time)) observer_->add_change(change);
-    }
+  void visit_change(Time time, ObjectIndex object,
+                    std::string_view state) override {
+    if (is_selected(time)) observer_->add_change(plant_, time, object, state);
   }
   void visit_events(std::span<const Event> events) override {
     for (const Event& event : events) {
@@ -97,7 +95,7 @@ class FactMapper : public SegmentMapper, private SegmentVisitor {
     }
   }
 
-  const ApiContext& context_;
+  const PlantVersion& plant_;
   const MapArguments arguments_;
   ObserverCache* const cache_;
   std::unique_ptr<LpObserver> observer_;
@@ -208,10 +206,16 @@ void EventWindowReader::resolve_window(EventWindow window,
   auto resolve = [changes = std::move(changes)]() mutable {
     return resolve_events(std::move(changes));
   };
-  auto complete = [&context = context_, window = std::move(window),
-                   done =
-                       std::move(done)](std::vector<FeedEvent> events) mutable {
+  auto complete = [&context = context_, has_reservation = client_ != nullptr,
+                   window = std::move(window), done = std::move(done)](
+                      std::vector<FeedEvent> events) mutable {
     window.events = std::move(events);
+    if (has_reservation) {
+      // The first reservation was for the largest window, and for its changes.
+      window.reservation = context.service.get_query_service()
+                               .reserve_memory(window.get_memory_bytes())
+                               .value_or(window.reservation);
+    }
     complete_event_window(context, std::move(window), std::move(done));
   };
   if (is_small) return complete(resolve());

@@ -10,6 +10,10 @@ namespace twinwarp {
 
 // All events of the plant in a committed interval without a version switch.
 struct EventWindow {
+  std::size_t get_memory_bytes() const {
+    return events.capacity() * sizeof(FeedEvent);
+  }
+
   Interval interval;
   std::vector<FeedEvent> events;
   // Names the objects and sensors of `events`.

@@ -26,14 +26,14 @@ constexpr std::int64_t kWindowStatusCount = 200'000;
 // With their copies and their signals.
 constexpr std::size_t kBytesPerLossStatus = 160;
 
-class LossMapper : public SegmentMapper, private SegmentVisitor {
+class LossMapper : public SegmentMapper, private ChangeVisitor {
  public:
   LossMapper(const ApiContext& context, const MapArguments& arguments)
-      : SegmentVisitor({.to = arguments.to,
-                        .has_readings = false,
-                        .has_events = false,
-                        .compacted_time = arguments.from}),
-        context_(context),
+      : ChangeVisitor({.to = arguments.to,
+                       .has_readings = false,
+                       .has_events = false,
+                       .compacted_time = arguments.from}),
+        version_(get_plant_version(context, arguments.version)),
         arguments_(arguments) {}
 
   SegmentVisitor& get_visitor() override { return *this; }
@@ -62,11 +62,13 @@ class LossMapper : public SegmentMapper, private SegmentVisitor {
            left.is_removed == right.is_removed;
   }
 
-  void add_state(const PlantVersion& version, const ObjectState& state,
-                 Time time) {
-    const LossStatus status = plant::derive_loss_status(
-        version.get_definition(), state, std::max(time, arguments_.from));
-    Entry& entry = entries_[state.object];
+  void visit_change(Time time, ObjectIndex object,
+                    std::string_view state) override {
+    if (time > arguments_.to) return;
+    const LossStatus status =
+        plant::derive_loss_status(version_.get_definition(), object, state,
+                                  std::max(time, arguments_.from));
+    Entry& entry = entries_[object];
     if (time <= arguments_.from) {
       entry.initial = status;
     } else if (!are_equivalent(status, entry.last)) {
@@ -76,21 +78,11 @@ class LossMapper : public SegmentMapper, private SegmentVisitor {
   }
 
   void visit_checkpoint(const LpState& checkpoint) override {
-    const PlantVersion& version =
-        get_plant_version(context_, arguments_.version);
     for (const ObjectState& state : checkpoint.snapshot.objects)
-      add_state(version, state, kMinTime);
-  }
-  void visit_changes(std::span<const StateChange> changes) override {
-    const PlantVersion& version =
-        get_plant_version(context_, arguments_.version);
-    for (const StateChange& change : changes) {
-      if (change.time <= arguments_.to)
-        add_state(version, change.state, change.time);
-    }
+      visit_change(kMinTime, state.object, state.bytes);
   }
 
-  const ApiContext& context_;
+  const PlantVersion& version_;
   const MapArguments arguments_;
   absl::flat_hash_map<ObjectIndex, Entry> entries_;
   std::string changes_;

@@ -8,6 +8,7 @@
 #include "base/record_codec.h"
 #include "cluster/version_history.h"
 #include "http/request_parsing.h"
+#include "plant/definition/sensors.h"
 
 namespace twinwarp {
 namespace {
@@ -24,6 +25,8 @@ constexpr std::size_t kMaxHistoryBytes = 16 << 20;
 // The protocol thread copies the result for one segment in one step.
 constexpr double kMaxSegmentChangeBytes = 1 << 20;
 constexpr double kMaxWindowChangeBytes = 4 << 20;
+// A state with about 100 parts. A larger one is rendered on a worker thread.
+constexpr std::size_t kMaxInlineObjectBytes = 8 << 10;
 
 const std::string& get_state(const Snapshot& snapshot, ObjectIndex object) {
   return std::partition_point(
@@ -39,8 +42,27 @@ struct ResolvedObject {
   std::uint32_t revision = 0;
 };
 
-void send_object(const ResolvedObject& object, const Responder& responder,
-                 const PlantAnswer& answer) {
+// The result of the query "object". Its JSON would take the protocol thread
+// hundreds of milliseconds for a large buffer.
+std::string encode_object(std::string_view state,
+                          const std::vector<Reading>& last_readings) {
+  std::string bytes;
+  append_sized_bytes(bytes, state);
+  return bytes += get_array_bytes(last_readings);
+}
+
+HttpResponse render_object(ObjectIndex object, const PlantAnswer& answer) {
+  std::string_view bytes = answer.results.at(0);
+  // The copy is aligned.
+  const std::string state(consume_sized_bytes(bytes));
+  json body = describe_consistency(answer);
+  body["state"] = describe_object(*answer.plant, object, state,
+                                  decode_array<Reading>(bytes));
+  return create_json_response(body);
+}
+
+void send_object(ApiContext& context, const ResolvedObject& object,
+                 const Responder& responder, PlantAnswer answer) {
   if (const plant::PlantDefinition& plant = answer.plant->get_definition();
       plant.revision > object.revision &&
       plant.find_object(object.name) != object.index) {
@@ -52,12 +74,17 @@ void send_object(const ResolvedObject& object, const Responder& responder,
         absl::UnavailableError("the forecast precedes the revision with this "
                                "object; the next one will have it"));
   }
-  json body = describe_consistency(answer);
-  body["state"] = json::parse(answer.results.at(0));
-  responder.send_json(body);
+  const std::size_t size = answer.results.at(0).size();
+  if (size <= kMaxInlineObjectBytes)
+    return responder.send_response(render_object(object.index, answer));
+  if (!reserve_read_memory(context, responder, size, answer.reservation))
+    return;
+  context.query_worker.respond_from_worker(
+      responder,
+      std::bind_front(render_object, object.index, std::move(answer)));
 }
 
-void send_estimate(const ApiContext& context, const ResolvedObject& object,
+void send_estimate(ApiContext& context, const ResolvedObject& object,
                    const Responder& responder,
                    const SpeculativeState& estimate) {
   const pb::Genesis& genesis = context.service.get_genesis();
@@ -65,18 +92,17 @@ void send_estimate(const ApiContext& context, const ResolvedObject& object,
     return responder.send_error(
         absl::UnavailableError("this node lacks a revision of the plant"));
   }
-  load_plant_version(context, get_version_end_time(genesis, estimate.version),
-                     responder.on_result<SharedPlantVersion>(
-                         [=](const SharedPlantVersion& plant) {
-                           send_object(
-                               object, responder,
-                               {estimate.time,
-                                estimate.commit_point,
-                                {serialize_json(describe_object(
-                                    *plant, object.index, estimate.state,
-                                    estimate.last_readings))},
-                                plant});
-                         }));
+  load_plant_version(
+      context, get_version_end_time(genesis, estimate.version),
+      responder.on_result<SharedPlantVersion>(
+          [=, &context](const SharedPlantVersion& plant) {
+            send_object(
+                context, object, responder,
+                {estimate.time,
+                 estimate.commit_point,
+                 {encode_object(estimate.state, estimate.last_readings)},
+                 plant});
+          }));
 }
 
 // The object has `name` at `name_time`.
@@ -89,14 +115,15 @@ void read_object(ApiContext& context, const std::string& name,
                                 context.get_plant()->find_revision(name_time)};
   if (!selection.is_speculative) selection.time = name_time;
   if (selection.time) {
-    return query_plant(context, responder.get_client(), selection,
-                       create_object_query(context, "object", *object),
-                       responder.on_result<PlantAnswer>(
-                           std::bind_front(send_object, resolved, responder)));
+    return query_plant(
+        context, responder.get_client(), selection,
+        create_object_query(context, "object", *object),
+        responder.on_result<PlantAnswer>(std::bind_front(
+            send_object, std::ref(context), resolved, responder)));
   }
   context.service.read_speculative_state(
       *object, responder.on_result<SpeculativeState>(std::bind_front(
-                   send_estimate, std::cref(context), resolved, responder)));
+                   send_estimate, std::ref(context), resolved, responder)));
 }
 
 absl::Status get_object(ApiContext& context, HttpRequest& request,
@@ -123,10 +150,10 @@ struct ChangeHeader {
 // Its result is the time through which it is complete, or kMaxTime if that is
 // `to`. The state at `from` and the later changes follow, each as a
 // ChangeHeader and the state.
-class ChangeMapper : public SegmentMapper, private SegmentVisitor {
+class ChangeMapper : public SegmentMapper, private ChangeVisitor {
  public:
   ChangeMapper(const pb::Genesis& genesis, const MapArguments& arguments)
-      : SegmentVisitor(
+      : ChangeVisitor(
             {.to = arguments.to,
              .has_readings = false,
              .has_events = false,
@@ -151,25 +178,22 @@ class ChangeMapper : public SegmentMapper, private SegmentVisitor {
     initial_state_ = get_state(checkpoint.snapshot, object_);
   }
 
-  void visit_changes(std::span<const StateChange> changes) override {
-    for (const StateChange& change : changes) {
-      if (change.state.object != object_ || change.time > get_selection().to) {
-        continue;
-      }
-      if (change.time <= from_) {
-        initial_state_ = change.state.bytes;
-        continue;
-      }
-      changes_ += encode_change(change.time, change.state.bytes);
-      if (changes_.size() >= max_bytes_) {
-        complete_time_ = change.time;
-        truncate_selection(complete_time_);
-      }
+  void visit_change(Time time, ObjectIndex object,
+                    std::string_view state) override {
+    if (object != object_ || time > get_selection().to) return;
+    if (time <= from_) {
+      initial_state_ = state;
+      return;
+    }
+    changes_ += encode_change(time, state);
+    if (changes_.size() >= max_bytes_) {
+      complete_time_ = time;
+      truncate_selection(complete_time_);
     }
   }
 
-  std::string encode_change(Time time, const std::string& state) const {
-    return encode_record(ChangeHeader{time, state.size()}) + state;
+  std::string encode_change(Time time, std::string_view state) const {
+    return encode_record(ChangeHeader{time, state.size()}).append(state);
   }
 
   const ObjectIndex object_;
@@ -185,10 +209,14 @@ std::unique_ptr<SegmentMapper> create_object_mapper(
   const auto object = decode_record<ObjectIndex>(arguments.argument);
   return create_state_mapper(
       {.object = object, .has_last_readings = true},
-      [&context, object](const LpState& state, const MapArguments& mapped) {
-        return serialize_json(describe_object(
-            get_plant_version(context, mapped.version), object,
-            get_state(state.snapshot, object), state.last_readings));
+      [&context, object](LpState state, const MapArguments& mapped) {
+        const plant::PlantDefinition& plant =
+            get_plant_version(context, mapped.version).get_definition();
+        std::erase_if(state.last_readings, [&](const Reading& reading) {
+          return plant::get_sensor_object(plant, reading.sensor) != object;
+        });
+        return encode_object(get_state(state.snapshot, object),
+                             state.last_readings);
       },
       arguments);
 }
@@ -362,8 +390,7 @@ void add_object_routes(ApiContext& context) {
                                             std::string_view argument) {
     const auto object = decode_record<ObjectIndex>(argument);
     if (object >= plant.get_definition().objects.size()) return std::string();
-    return serialize_json(
-        describe_object(plant, object, get_state(snapshot, object), {}));
+    return encode_object(get_state(snapshot, object), {});
   };
   context.service.register_history_function(
       "object_changes", {.create_mapper =

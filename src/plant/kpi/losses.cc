@@ -52,16 +52,16 @@ std::vector<ObjectIndex> sort_by_flow(const ObjectDefinitions& objects) {
 
 }  // namespace
 
-LossStatus derive_loss_status(const PlantDefinition& plant,
-                              const ObjectState& state, Time time) {
-  LossStatus status = {time, state.object};
+LossStatus derive_loss_status(const PlantDefinition& plant, ObjectIndex index,
+                              std::string_view state, Time time) {
+  LossStatus status = {time, index};
   // A failed object may have no state.
-  if (get_model_bytes(state.bytes).size() < sizeof(Core)) {
+  if (get_model_bytes(state).size() < sizeof(Core)) {
     status.activity = Activity::kDown;
     return status;
   }
-  const ObjectDefinition& object = plant.objects[state.object];
-  const Core& core = StateView(state.bytes).get_core();
+  const ObjectDefinition& object = plant.objects[index];
+  const Core& core = StateView(state).get_core();
   const bool is_waiting = core.activity == Activity::kStarved ||
                           core.activity == Activity::kBlocked;
   status.is_removed = core.has_condition(kIsRemoved);
@@ -73,7 +73,7 @@ LossStatus derive_loss_status(const PlantDefinition& plant,
   if (status.holds_body ||
       (core.activity == Activity::kBlocked && object.outputs.size() > 1)) {
     Snapshot snapshot;
-    snapshot.objects = {state};
+    snapshot.objects = {{index, std::string(state)}};
     std::vector<plant::Wait> waits = list_waits(plant, snapshot);
     std::erase_if(waits, [](const plant::Wait& wait) {
       return wait.reason > plant::Wait::Reason::kLoan;

@@ -27,8 +27,8 @@ struct LossStatus {
   std::array<std::uint8_t, 5> reserved{};
 };
 
-LossStatus derive_loss_status(const PlantDefinition& plant,
-                              const ObjectState& state, Time time);
+LossStatus derive_loss_status(const PlantDefinition& plant, ObjectIndex index,
+                              std::string_view state, Time time);
 
 struct Loss {
   Duration down_time = 0;

@@ -17,8 +17,8 @@ class LossRecording {
     for (Duration time = 0; time < length; time += kSecond) {
       const Snapshot snapshot = plant_.run_until(time + 1).take_snapshot();
       for (const ObjectState& state : snapshot.objects) {
-        statuses_.push_back(
-            derive_loss_status(plant_.get_definition(), state, time));
+        statuses_.push_back(derive_loss_status(
+            plant_.get_definition(), state.object, state.bytes, time));
       }
     }
   }
@@ -115,8 +115,8 @@ std::vector<LossStatus> record_statuses(TestPlant& plant, Time end_time) {
   std::vector<LossStatus> statuses;
   for (Snapshot snapshot = plant.take_snapshot(); snapshot.time < end_time;) {
     for (const ObjectState& state : snapshot.objects) {
-      statuses.push_back(
-          derive_loss_status(plant.get_definition(), state, snapshot.time));
+      statuses.push_back(derive_loss_status(
+          plant.get_definition(), state.object, state.bytes, snapshot.time));
     }
     Time time = std::min(end_time, (snapshot.time / kSecond + 1) * kSecond);
     for (const Event& event : snapshot.pending_events)
