@@ -10,11 +10,17 @@ namespace {
 
 constexpr Duration kFollowerTickInterval = 5 * kMillisecond;
 constexpr Duration kMinHistoryReadInterval = 30 * kMillisecond;
-// For the last windows, and for following without a consumer.
+// For the start behind the commit point, and for following without a consumer.
 constexpr Duration kRecentDuration = 5 * kSecond;
 constexpr std::size_t kMaxRecentEventCount = 100'000;
 constexpr std::size_t kChildCount = 8;
 constexpr Duration kParentTimeout = 250 * kMillisecond;
+
+// A window itself takes as much memory as several events.
+std::size_t count_events(const EventWindow& window) {
+  constexpr std::size_t kEventsPerWindow = 16;
+  return window.events.size() + kEventsPerWindow;
+}
 
 }  // namespace
 
@@ -147,12 +153,10 @@ void EventFollower::add_window(absl::StatusOr<SharedEventWindow> window) {
   }
   if (!window.ok()) return;
   end_time_ = (*window)->interval.to;
-  event_count_ += (*window)->events.size();
+  event_count_ += count_events(**window);
   windows_.push_back(*std::move(window));
-  while (windows_.size() > 1 &&
-         (event_count_ > kMaxRecentEventCount ||
-          windows_[0]->interval.to < *end_time_ - kRecentDuration)) {
-    event_count_ -= windows_[0]->events.size();
+  while (windows_.size() > 1 && event_count_ > kMaxRecentEventCount) {
+    event_count_ -= count_events(*windows_[0]);
     windows_.pop_front();
   }
   notify_waiters();

@@ -25,6 +25,8 @@ class EventFollower {
   // is not committed within `timeout`. Requires: is_recent(time).
   void await_window(Time time, Duration timeout,
                     std::function<void(SharedEventWindow)> done);
+  // Returns null unless it has the window that contains `time` + 1.
+  SharedEventWindow find_window(Time time) const;
 
  private:
   struct Waiter {
@@ -34,7 +36,6 @@ class EventFollower {
     std::function<void(SharedEventWindow)> done;
   };
 
-  SharedEventWindow find_window(Time time) const;
   void handle_tick();
   void read_next_window();
   std::optional<NodeIndex> select_parent() const;
@@ -48,6 +49,7 @@ class EventFollower {
   const std::shared_ptr<EventWindowReader> reader_;
   // Consecutive, through end_time_.
   std::deque<SharedEventWindow> windows_;
+  // Of windows_; see count_events.
   std::size_t event_count_ = 0;
   // Absent while it has no consumers.
   std::optional<Time> end_time_;

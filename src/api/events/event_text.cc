@@ -59,6 +59,13 @@ std::string_view get_entry_end(const EventFormat& format) {
   return format.is_event_stream ? "}\n\n" : "}\n";
 }
 
+void append_event(std::string& text, const EventFormat& format,
+                  const plant::PlantDefinition& plant, const FeedEvent& event) {
+  append_entry_start(text, format, {event.time, event.index}, event.type);
+  append_event_fields(text, plant, event);
+  text += get_entry_end(format);
+}
+
 }  // namespace
 
 // Fixed widths make the texts of one cluster sort as their positions do.
@@ -103,9 +110,9 @@ absl::StatusOr<EventFormat::TypeSet> parse_event_types(std::string_view text) {
   return types;
 }
 
-std::string EventFormat::format_events(
-    const plant::PlantDefinition& plant,
-    std::span<const FeedEvent> events) const {
+std::string EventFormat::format_events(const plant::PlantDefinition& plant,
+                                       std::span<const FeedEvent> events,
+                                       EventTextCache* cache) const {
   std::string text;
   for (const FeedEvent& event : events) {
     const plant::ObjectDefinition& definition = plant.objects[event.object];
@@ -114,9 +121,13 @@ std::string EventFormat::format_events(
         (object && definition.name != *object)) {
       continue;
     }
-    append_entry_start(text, *this, {event.time, event.index}, event.type);
-    append_event_fields(text, plant, event);
-    text += get_entry_end(*this);
+    if (cache == nullptr) {
+      append_event(text, *this, plant, event);
+      continue;
+    }
+    std::string& cached = (*cache)[{event.time, event.index, is_event_stream}];
+    if (cached.empty()) append_event(cached, *this, plant, event);
+    text += cached;
   }
   return text;
 }

@@ -6,7 +6,9 @@
 #include <span>
 #include <string>
 #include <string_view>
+#include <tuple>
 
+#include "absl/container/flat_hash_map.h"
 #include "api/events/feed_event.h"
 #include "base/status.h"
 
@@ -29,13 +31,18 @@ std::string format_event_cursor(std::uint64_t cluster_id, EventCursor cursor);
 absl::StatusOr<EventCursor> parse_event_cursor(std::uint64_t cluster_id,
                                                std::string_view text);
 
+// The texts of events, by position and EventFormat::is_event_stream.
+using EventTextCache =
+    absl::flat_hash_map<std::tuple<Time, std::uint32_t, bool>, std::string>;
+
 // What one consumer receives, and in which format.
 struct EventFormat {
   using TypeSet = std::bitset<FeedEvent::kTypeNames.size()>;
 
   // Returns the text of the selected events. `plant` is their revision.
   std::string format_events(const plant::PlantDefinition& plant,
-                            std::span<const FeedEvent> events) const;
+                            std::span<const FeedEvent> events,
+                            EventTextCache* cache = nullptr) const;
   // Returns a marker that no event through `time` follows.
   std::string format_progress(Time time) const;
 
