@@ -7,6 +7,8 @@
 - **Symptom.** Without `--user`, each reconnect leaked a session, and the eleventh was refused. Without encryption, one reconnect lost the subscription, or sent the password in plain text.
 - **Cause.** `asyncua` learns the endpoint's token policies and certificate only when it creates a session, so it resumed one without them. It also forgot a session after any error in resuming it.
 - **Fix.** `ServerClient` calls GetEndpoints first, keeps the session after a connection error, and asks the server to close one that it refuses to resume. It sends no password without a policy for it.
+- **Left.** If the response to ActivateSession is lost, the next signature lacks the server's nonce, and the session stays until its timeout. A proxy that ended
+  12% of all transfers left four in 70 s. So after a successful transfer the bridge asks for a timeout of 20 s instead of 10 minutes.
 - **Test.** `test_reconnects_resume_one_session_with_an_encrypted_password`.
 
 ## Backlogs
@@ -27,7 +29,7 @@ unacknowledged messages, so the bridge would need a spool of its own.
 |---|---|---|
 | A string that is not UTF-8 ended the bridge at every start. | An unhandled `UnicodeEncodeError` | Bad quality |
 | Three equal verdicts scrapped one body. | The default trigger ignores timestamps. | `StatusValueTimestamp` for event kinds |
-| A server's restart scrapped a second body. | The initial value counted as an event. | It is ignored. `GET /v1/sensors` has `mode` for this. |
+| A server's restart scrapped a second body. | The initial value counted as an event. | It is ignored, also when the server sends it again at a reconnect. `GET /v1/sensors` has `mode` for this. |
 | The second value of a timestamp was a `conflict` after a restart. | The sequences were only in memory. | Uncommitted last readings are saved before each acknowledgement. |
 | A quotation mark hid later rows of the tag map. | A lenient CSV reader | It is strict, and refuses a cell that encloses a row. |
 

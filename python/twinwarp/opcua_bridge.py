@@ -39,6 +39,9 @@ _RESPONSE_TIMEOUT_SECONDS = 3
 _BACKLOG_TIMEOUT_SHARE = 0.25
 _RECONNECT_DELAY_SECONDS = 0.25
 _KEEP_ALIVE_SECONDS = 2
+# After a lost ActivateSession response, a signed session can be neither resumed nor
+# closed. So it gets this timeout if the server can transfer the subscription.
+_SHORT_SESSION_SECONDS = 20
 # Until a new hold has reached all nodes, they mark further values as bad quality.
 _HOLD_SETTLING_SECONDS = 1
 
@@ -102,6 +105,7 @@ class OpcUaBridge:
         # Unlike the loop's executor, its thread does not delay the exit.
         self._store_worker = WorkerPool(1)
         self._has_subscribed = False
+        self._has_transferred = False
         # The time of the oldest reading of each of _progress.unarchived_numbers that
         # this process has written.
         self._unarchived_times: dict[int, int] = {}
@@ -163,14 +167,16 @@ class OpcUaBridge:
 
     async def _run_connection(self) -> None:
         client = await self._create_client()
+        if self._has_transferred:
+            client.session_timeout = _SHORT_SESSION_SECONDS * 1000
         try:
-            await client.open_session()
-            await self._forward_notifications(client, await self._subscribe(client))
+            subscription = await self._subscribe(client, await client.open_session())
+            await self._forward_notifications(client, subscription)
         finally:
             # This leaves the session and its subscription on the server.
             client.disconnect_socket()
 
-    async def _subscribe(self, client: ServerClient) -> Subscription:
+    async def _subscribe(self, client: ServerClient, is_resumed: bool) -> Subscription:
         """Returns the earlier subscription if it exists, or else a new one."""
         # After a restart, the server may have given the ID to another client.
         start_time = await client.get_node(
@@ -196,7 +202,9 @@ class OpcUaBridge:
             self._recorder.expect_initial_values()
             self._save_progress()
             self._subscription_file.write_text(text)
-        elif self._progress.subscription_text != text:
+        else:
+            self._has_transferred |= not is_resumed
+        if self._progress.subscription_text != text:
             self._progress = _Progress(
                 needs_current_values=True, subscription_text=text
             )

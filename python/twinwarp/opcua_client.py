@@ -24,8 +24,8 @@ class ServerClient(asyncua.Client):
     session_timeout: float
     _receive_time = 0.0
 
-    async def open_session(self) -> None:
-        """Resumes the session of `session_state_path`, or else creates one."""
+    async def open_session(self) -> bool:
+        """Returns whether it has resumed the saved session, and not created one."""
         self.uaclient.session.ensure_publish_loop = lambda: None
         await self.connect_sessionless()
         protocol = self.uaclient.protocol
@@ -36,10 +36,12 @@ class ServerClient(asyncua.Client):
             self._receive_time = time.monotonic()
 
         protocol.data_received = receive_data
-        if not await self._resume_session():
+        is_resumed = await self._resume_session()
+        if not is_resumed:
             await self._create_and_activate_session()
         self._save_session_state()
         self._start_renew_loop()
+        return is_resumed
 
     async def fetch_publish_response(
         self, acknowledgements: list[ua.SubscriptionAcknowledgement], timeout: float

@@ -35,6 +35,8 @@ class ValueRecorder:
         self._level_bits: set[str] = set()
         # The event sensors whose next value is a subscription's initial one.
         self._initial_sensors: set[str] = set()
+        # Of their ignored initial values, which a server may send again.
+        self._ignored_times: dict[str, Optional[int]] = {}
         # What write_current_values will write, by sensor.
         self._current_values: dict[str, Value] = {}
 
@@ -46,12 +48,14 @@ class ValueRecorder:
             ],
             "level_bits": list(self._level_bits),
             "initial_sensors": list(self._initial_sensors),
+            "ignored_times": self._ignored_times,
         }
 
     def restore_snapshot(self, snapshot: Mapping[str, Any]) -> None:
         self._last_readings = {x[0]: Reading(*x) for x in snapshot["last_readings"]}
         self._level_bits = set(snapshot["level_bits"])
         self._initial_sensors = set(snapshot["initial_sensors"])
+        self._ignored_times = snapshot["ignored_times"]
 
     def has_event_kind(self, tag: Tag) -> bool:
         return self._sensors[tag.sensor]["kind"] in _EVENT_KINDS
@@ -135,10 +139,12 @@ class ValueRecorder:
     ) -> Optional[Reading]:
         self.value_count += 1
         value = self._convert_sample(tag, sample)
-        if tag.sensor in self._initial_sensors:
-            self._initial_sensors.remove(tag.sensor)
-            if value is not None:
-                return None
+        is_initial = tag.sensor in self._initial_sensors
+        self._initial_sensors.discard(tag.sensor)
+        ignored_time = self._ignored_times.pop(tag.sensor, None)
+        if value is not None and (is_initial or (time and time == ignored_time)):
+            self._ignored_times[tag.sensor] = time
+            return None
         if value == 0 and self._sensors[tag.sensor]["kind"] == "cycle_complete":
             self._level_bits.add(tag.sensor)
         if tag.sensor in self._current_values:

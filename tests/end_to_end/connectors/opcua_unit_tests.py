@@ -15,6 +15,7 @@ from twinwarp.opcua_bridge import OpcUaBridge
 from twinwarp.opcua_client import ServerClient
 from twinwarp.opcua_subscription import SubscriptionSettings, list_missing_numbers
 from twinwarp.opcua_tags import Tag, read_tag_map
+from twinwarp.opcua_values import ValueRecorder
 
 SECOND = 10**9
 
@@ -66,6 +67,18 @@ class BridgeTest(unittest.TestCase):
             + [(20, 20 * SECOND), (30, 30 * SECOND)],
         )
         self.assertEqual(self.bridge.get_counts()["overflows"], 2)
+
+    def test_initial_event_is_ignored_also_when_it_is_sent_again(self) -> None:
+        arguments = ([Tag("i=1", "s")], {"s": {"kind": "verdict"}}, self.writer, print)
+        recorder = ValueRecorder(*arguments)
+        recorder.expect_initial_values()
+        for second in (1, 1, 2):
+            message = create_result(1, second).NotificationMessage
+            recorder.write_message(message, 0, 9, 0)
+            snapshot = recorder.create_snapshot(0)
+            recorder = ValueRecorder(*arguments)
+            recorder.restore_snapshot(snapshot)
+        self.writer.write.assert_called_once_with("s", 2, 2 * SECOND, 0)
 
     def test_only_a_message_that_waits_for_the_archive_is_unacknowledged(self) -> None:
         self.writer.flush_unless_late.return_value = SECOND
