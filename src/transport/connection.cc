@@ -35,6 +35,12 @@ constexpr Duration kConnectTimeout = 2 * kSecond;
 // serve one for every node at once.
 constexpr Duration kHandshakeTimeout = 15 * kSecond;
 
+// By default TCP waits at least 200 ms for a lost packet, and twice as long
+// each time, so every loss would demote a node. See
+// journal/bugs/packet_loss_lag.md.
+constexpr int kMinRetransmissionTimeoutMicroseconds = 10'000;
+constexpr int kIsRetransmissionLinear = 1;
+
 }  // namespace
 
 Connection::Connection(LinkContext& context, Socket socket)
@@ -84,6 +90,10 @@ void Connection::start_session(asio::ssl::stream_base::handshake_type role) {
   // An error here recurs in the first read.
   ErrorCode ignored;
   socket_.set_option(asio::ip::tcp::no_delay(true), ignored);
+  setsockopt(socket_.native_handle(), IPPROTO_TCP, kTcpRtoMinUsOption,
+             &kMinRetransmissionTimeoutMicroseconds, sizeof(int));
+  setsockopt(socket_.native_handle(), IPPROTO_TCP, TCP_THIN_LINEAR_TIMEOUTS,
+             &kIsRetransmissionLinear, sizeof(int));
   update_acknowledgement_timeout();
   if (!tls_stream_) return start_transfers();
   // A handshake takes milliseconds of CPU time, and a node that addresses the

@@ -16,6 +16,9 @@
 
 namespace twinwarp {
 
+// TCP_RTO_MIN_US, which Linux before 6.15 refuses.
+inline constexpr int kTcpRtoMinUsOption = 45;
+
 // A TCP or TLS connection that carries frames: a 32-bit little-endian length
 // and that many bytes. The handler is not called within a call or after close.
 class Connection : public std::enable_shared_from_this<Connection> {

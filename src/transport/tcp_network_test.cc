@@ -10,6 +10,7 @@
 #include <map>
 #include <random>
 
+#include "transport/connection.h"
 #include "transport/port_reservation.h"
 #include "transport/transport.pb.h"
 
@@ -217,6 +218,23 @@ TEST_F(TcpNetworkTest, PrefersANewDiskToTheMemberThatItWillReplace) {
     return receiver.live_messages.size() > 1 || !former.failed_peers.empty();
   });
   EXPECT_THAT(receiver.live_messages, ElementsAre("successor"));
+}
+
+TEST_F(TcpNetworkTest, BothEndsRetransmitWellWithinTheSilenceTimeout) {
+  start_node(1);
+  start_node(0).network->send_message(1, Lane::kLive, "message");
+  run_until([&] { return !nodes[1].live_messages.empty(); });
+  std::vector<int> timeouts_us;
+  for (int descriptor = 0; descriptor < 1024; ++descriptor) {
+    int timeout_us = 0;
+    socklen_t size = sizeof(timeout_us);
+    if (getsockopt(descriptor, IPPROTO_TCP, kTcpRtoMinUsOption, &timeout_us,
+                   &size) == 0) {
+      timeouts_us.push_back(timeout_us);
+    }
+  }
+  if (timeouts_us.empty()) GTEST_SKIP() << "the kernel lacks TCP_RTO_MIN_US";
+  EXPECT_THAT(timeouts_us, testing::Contains(testing::Le(30'000)).Times(2));
 }
 
 TEST_F(TcpNetworkTest, DeliversToItselfOutsideTheCall) {
