@@ -148,7 +148,9 @@ void Participant::register_handlers() {
         const pb::SwitchReport report =
             epoch->get_runtime().handle_switch_directive(directive);
         if (!report.is_loaded()) return reply(report);
-        context_.storage.write({}, [reply, report] { reply(report); });
+        // Through the log, whose delay reveals a stalled disk also on a node
+        // without LPs.
+        state_.replicas.await_durable([reply, report] { reply(report); });
       });
   messenger.register_service<pb::SpeculativeRequest, pb::SpeculativeReply>(
       [this](Peer, pb::SpeculativeRequest& request,

@@ -83,7 +83,7 @@ TEST_F(DiskSpaceTest, AReserveNodeWithAStalledDiskDelaysNoRecovery) {
 
 TEST_F(DiskSpaceTest, ADrainedNodeWithAStalledDiskDelaysNoRevision) {
   // Node 0 coordinates, and node 4 is the only active voter.
-  for (const NodeIndex stalled : {1}) {
+  for (const NodeIndex stalled : {0, 1}) {
     ScriptedCluster& cluster = start_cluster({.node_count = 7});
     for (const NodeIndex node : {0, 1, 2, 3})
       ASSERT_TRUE(set_drained(node, true).ok());
