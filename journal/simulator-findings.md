@@ -112,7 +112,7 @@ Seed 214 then stalled a running cluster with two faults: an old disk revealed a 
 healthy voter, which stopped voting and needed three voting peers. We first designed a change of generation
 without a pause in voting, and dropped it because an unconfirmed generation can mask a later restart. Such a
 voter now counts itself, since it has forgotten nothing, and generations start from wall-clock, which makes the case
-rare. Two such voters at once, beside two faulty machines, still stop the cluster and name the absent node.
+rare. Two such voters at once, beside two faulty machines, stopped the cluster until [the voting records](bugs/replaced_voter_splits_cluster.md).
 
 Seeds 6,000,000 to 6,199,999, with all but that last fix, had 24 failures, of which none is fixed:
 
@@ -233,7 +233,7 @@ replacement still bound both.
 
 In 110017512 only two clocks confirmed the time, so stopping was right: three faulty machines exceed the fault model. The simulator now ends
 that clock step before it requires progress, and commit resumed 310 ms later. It still requires progress with any other wrong clock on a third machine.
-During the stall, status named the two evicted nodes but not the clock, and `holding_commit` said "wall-clock minus lateness". That remains.
+During the stall, status named the two evicted nodes but not the clock, and `holding_commit` said "wall-clock minus lateness". It [now names the clocks](bugs/status_omits_unconfirmed_time.md).
 
 A second, separate trace of 110017512 agrees. Node 4 reported a wall-clock 43,979 s behind and a steady time 6.56 s ahead, so the commit bound did not rise.
 The coordinator cannot tell that from two clocks that are 12 h ahead, beside a right wall-clock on a machine whose monotonic clock once jumped.

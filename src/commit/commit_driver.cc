@@ -325,6 +325,12 @@ std::string CommitDriver::describe_limit() const {
   if (is_stalled()) {
     return "a node has not answered the current commit round";
   }
+  if (clock_.is_bound_behind()) {
+    return fmt::format(
+        "the clocks: fewer than {} control nodes confirm the time; correct "
+        "their clocks, or start the other control nodes",
+        context_.get_quorum_size());
+  }
   if (report_ && report_->is_ingest_blocked()) {
     return "a full disk, because of which readings are refused";
   }

@@ -50,6 +50,7 @@ TEST_F(ClockSourceTest, CommitResumesOnceAThirdClockConfirmsTheTime) {
     cluster.run_for(10 * kSecond);
     EXPECT_LT(cluster.get_service(3).get_statistics().commit_point,
               cluster.get_time() - 5 * kSecond);
+    EXPECT_THAT(read_status(3).holding_commit(), testing::HasSubstr("clocks"));
   };
   cluster.stop_nodes({1, 2});
   cluster.get_machine(4).monotonic_clock_error = 6 * kSecond;
