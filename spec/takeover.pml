@@ -7,6 +7,7 @@
  * group learns of an epoch at any later time, and may skip epochs. A deposed primary
  * runs until its successor starts, and then only has messages in flight. The log and
  * the register are atomic; term.pml checks them. A run may not end before its commit.
+ * A replacement may fail before its epoch is activated, and the next epoch evicts it.
  *
  * Each BROKEN_ macro removes one rule, and Spin must then find a violation.
  */
@@ -41,6 +42,10 @@ typedef Group {
   bool has_granted;
   /* The coordinator's state. */
   byte issued_term;
+  /* The term of the former primary's node in the configuration. */
+  byte listed_term;
+  bool has_failed_replacement;
+  byte term_before_replacement;
   bool is_grant_held
 };
 Group groups[GROUP_COUNT];
@@ -80,9 +85,9 @@ inline flush_output() {
 }
 
 #ifdef BROKEN_RESET_ONLY_FOR_LAST_EPOCH
-#define HAS_RESTARTED(peer, known_term) (groups[peer].issued_term == epoch)
+#define HAS_RESTARTED(peer, known_term) (groups[peer].listed_term == epoch)
 #else
-#define HAS_RESTARTED(peer, known_term) (groups[peer].issued_term > known_term)
+#define HAS_RESTARTED(peer, known_term) (groups[peer].listed_term > known_term)
 #endif
 
 inline start_epoch() {
@@ -178,7 +183,11 @@ proctype run_group(byte group) {
        SELF.is_grant_held = false;
        flush_output()
      }
-  :: d_step { !is_committed && SELF.epoch < epoch -> start_epoch(); flush_output() }
+  :: d_step {
+       !is_committed && SELF.epoch < epoch && !SELF.has_failed_replacement ->
+       start_epoch();
+       flush_output()
+     }
   od
 }
 
@@ -194,8 +203,18 @@ proctype end_epochs(byte restarted_groups) {
        !is_committed && epoch < LAST_EPOCH ->
        epoch++;
        for (loop_index : 0 .. GROUP_COUNT - 1) {
-         value = restarted_groups >> loop_index & 1;
+         value = (restarted_groups >> loop_index & 1) | groups[loop_index].has_failed_replacement;
          groups[loop_index].issued_term = (value -> epoch : groups[loop_index].issued_term);
+         groups[loop_index].listed_term = groups[loop_index].issued_term;
+#ifdef BROKEN_RESTORE_TERM_OF_EVICTED_NODE
+         if
+         :: groups[loop_index].has_failed_replacement ->
+            groups[loop_index].listed_term = groups[loop_index].term_before_replacement
+         :: else
+         fi;
+#endif
+         groups[loop_index].has_failed_replacement = false;
+         groups[loop_index].term_before_replacement = 0;
 #ifdef BROKEN_KEEP_GRANTS_OF_CONTINUED_TERMS
          groups[loop_index].is_grant_held = groups[loop_index].is_grant_held && !value
 #else
@@ -206,12 +225,25 @@ proctype end_epochs(byte restarted_groups) {
   od
 }
 
+/* The replacement fails before it starts the epoch in which it appears. */
+proctype fail_replacement(byte group) {
+  do
+  :: d_step {
+       !is_committed && epoch < LAST_EPOCH && SELF.term < epoch && SELF.issued_term == epoch &&
+           !SELF.has_failed_replacement ->
+       SELF.has_failed_replacement = true;
+       SELF.term_before_replacement = SELF.term
+     }
+  od
+}
+
 init {
   byte group, index;
   atomic {
     select (sender_count : 1 .. GROUP_COUNT);
     for (group : 0 .. GROUP_COUNT - 1) {
       run run_group(group);
+      run fail_replacement(group);
       for (index : 0 .. LAST_EPOCH) { run receive_events(group, index) }
     }
     for (index : 0 .. (1 << GROUP_COUNT) - 1) { run end_epochs(index) }

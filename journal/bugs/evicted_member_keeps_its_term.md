@@ -10,6 +10,9 @@
   continues a term, and a listed term counts only if the commit point has a batch of it. Every primary of an epoch that has committed anything has one.
 - **Tests.** `TakeoverTest.AReplacementThatFailsAtAnyStepEndsTheTerm`, `TheStoredTermOfAnEvictedMemberHasEnded` and
   `ReplicaTest.LacksTheHistoryOfAListedTermWithoutACommittedBatch`, each with a mutation.
+- **Simulator and model.** The fault "failed replacement" stops a primary's new disk in its first recovery, while another member of the log is absent. With the old code, as the mutation
+  `continue_term_of_failed_replacement`, seed 563 of that build had differing copies of a segment. The fault needs a disk that has the genesis already: an empty node is evicted before it has fetched that,
+  and 532 attempts with one never kept the term. `spec/takeover.pml` has the fault too, and finds `BROKEN_RESTORE_TERM_OF_EVICTED_NODE`.
 - **What failed.** A first test stopped the replacement after a fixed 100 ms, by when its epoch was active. Of 15 lifetimes from 2 to 80 ms, only 10 ms
   showed the bug, so the test tries every millisecond.
 - **Left.** A segment that an earlier release sealed from void history stays as it is. `verify` detects it.

@@ -1,6 +1,7 @@
 #include "simulator/fault_injector.h"
 
 #include <algorithm>
+#include <bit>
 
 #include "cluster/settings.h"
 
@@ -107,18 +108,31 @@ void FaultInjector::schedule_next_stall(Duration mean_interval) {
         const NodeIndex node = cluster_.draw_node();
         const Duration duration = random_.draw_uniform(
             0, cluster_.get_parameters().settings.failure_timeout());
-        environment_.write_trace(TraceLevel::kFaults, "node {} stalls for {}",
-                                 node, format_duration(duration));
-        environment_.schedule_task(duration, begin_pause(context_, node));
+        // A primary whose messages are held keeps running beside the replica
+        // that takes over.
+        const bool is_cut = random_.draw_one_in(2);
+        environment_.write_trace(TraceLevel::kFaults, "node {} {} for {}", node,
+                                 is_cut ? "sends nothing" : "stalls",
+                                 format_duration(duration));
+        environment_.schedule_task(duration,
+                                   is_cut ? begin_outbound_cut(context_, node)
+                                          : begin_pause(context_, node));
         schedule_next_stall(mean_interval);
       });
 }
 
 void FaultInjector::observe_message(NodeIndex sender, NodeIndex receiver,
-                                    std::uint32_t type) {
+                                    std::uint32_t type, std::size_t size) {
+  if (const auto trigger = context_.message_triggers.find(receiver);
+      trigger != context_.message_triggers.end() &&
+      trigger->second(sender, type)) {
+    context_.message_triggers.erase(trigger);
+  }
   // The probability falls with the frequency of the type, so each type starts
-  // about the same number of faults.
-  const std::uint64_t count = ++message_counts_[type];
+  // about the same number of faults. The size separates the variants of a type,
+  // and the replies.
+  const std::uint64_t count =
+      ++message_counts_[type + std::bit_width(size) / 2];
   if (!is_waiting_for_transition_ || random_.draw_index(2 * count) != 0) return;
   is_waiting_for_transition_ = false;
   const Parameters& parameters = cluster_.get_parameters();

@@ -37,9 +37,9 @@ class FaultInjector {
   // to return have done so. Returns whether there were any.
   bool wait_for_late_machines();
 
-  // `type` is a classification of the message that is stable within a run.
-  void observe_message(NodeIndex sender, NodeIndex receiver,
-                       std::uint32_t type);
+  // See visit_message_types.
+  void observe_message(NodeIndex sender, NodeIndex receiver, std::uint32_t type,
+                       std::size_t size);
 
   // A client has learned of a new commit point, which must now survive.
   void observe_commit();

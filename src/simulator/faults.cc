@@ -8,6 +8,7 @@
 #include "placement/placement.h"
 #include "simulator/abandoned_request.h"
 #include "simulator/duplicate_machine.h"
+#include "simulator/failed_replacement.h"
 #include "simulator/power_loss.h"
 
 namespace twinwarp::simulator {
@@ -139,11 +140,6 @@ FaultEnd begin_recent_disk(FaultContext& context, NodeIndex node) {
         isolate_partners(context, node);
       });
   return [contents] { contents->reset(); };
-}
-
-FaultEnd begin_outbound_cut(FaultContext& context, NodeIndex node) {
-  return begin_link_fault(
-      context, [node](NodeIndex sender, NodeIndex) { return sender == node; });
 }
 
 FaultEnd begin_inbound_cut(FaultContext& context, NodeIndex node) {
@@ -350,6 +346,10 @@ constexpr std::array kFaultTypes = {
               .begin = begin_duplicate_machine,
               .weight = 2,
               .loses_data = true},
+    FaultType{.name = "failed replacement",
+              .begin = begin_failed_replacement,
+              .weight = 4,
+              .loses_data = true},
     FaultType{.name = "drain", .begin = begin_drain},
     FaultType{.name = "node addition", .begin = begin_node_addition},
 };
@@ -367,6 +367,11 @@ FaultEnd begin_pause(FaultContext& context, NodeIndex node) {
 
 FaultEnd begin_isolation(FaultContext& context, NodeIndex node) {
   return begin_link_fault(context, select_links_of(node));
+}
+
+FaultEnd begin_outbound_cut(FaultContext& context, NodeIndex node) {
+  return begin_link_fault(
+      context, [node](NodeIndex sender, NodeIndex) { return sender == node; });
 }
 
 // At most two clocks are wrong at a time, so the median of five is right.

@@ -29,6 +29,10 @@ struct FaultContext {
   int abandoned_request_count = 0;
   // For each source, the version of the settings with its correction.
   std::map<std::string, std::uint64_t> correction_versions;
+  // By receiver. Each gets the sender and the type of every message while
+  // faults are injected, until it returns true.
+  std::map<NodeIndex, std::function<bool(NodeIndex, std::uint32_t)>>
+      message_triggers;
 };
 
 // Ends a fault.
@@ -51,6 +55,7 @@ std::span<const FaultType> get_fault_types();
 
 FaultEnd begin_pause(FaultContext& context, NodeIndex node);
 FaultEnd begin_isolation(FaultContext& context, NodeIndex node);
+FaultEnd begin_outbound_cut(FaultContext& context, NodeIndex node);
 FaultEnd begin_clock_step(FaultContext& context, NodeIndex node);
 FaultEnd begin_wrong_clock_source(FaultContext& context, NodeIndex node);
 

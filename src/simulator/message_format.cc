@@ -4,7 +4,6 @@
 #include <google/protobuf/empty.pb.h>
 #include <google/protobuf/text_format.h>
 
-#include <bit>
 #include <map>
 #include <memory>
 #include <regex>
@@ -105,12 +104,12 @@ std::string format_status(pb::ClusterStatus status) {
   return format_body(status, 0) + members;
 }
 
-void visit_message_types(std::string_view message,
-                         absl::FunctionRef<void(std::uint32_t)> visit) {
+void visit_message_types(
+    std::string_view message,
+    absl::FunctionRef<void(std::uint32_t type, std::size_t size)> visit) {
   const auto envelope = parse_message<pb::Envelope>(message);
   for (const pb::Frame& frame : envelope.frames()) {
-    // The size separates the variants of a type, and the replies.
-    visit(frame.type() + std::bit_width(frame.body().size()) / 2);
+    visit(frame.type(), frame.body().size());
   }
 }
 

@@ -17,9 +17,9 @@ std::vector<std::string> format_message(std::string_view message);
 // Leaves out the placement and the active members.
 std::string format_status(pb::ClusterStatus status);
 
-// Calls `visit` with a number that identifies the type of each part of
-// `message`.
-void visit_message_types(std::string_view message,
-                         absl::FunctionRef<void(std::uint32_t)> visit);
+// Calls `visit` with the Frame::type and the size of each part of `message`.
+void visit_message_types(
+    std::string_view message,
+    absl::FunctionRef<void(std::uint32_t type, std::size_t size)> visit);
 
 }  // namespace twinwarp::simulator

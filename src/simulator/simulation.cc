@@ -134,8 +134,8 @@ class Simulation {
       }
     }
     if (!injector_.is_injecting()) return;
-    visit_message_types(message, [&](std::uint32_t type) {
-      injector_.observe_message(sender, receiver, type);
+    visit_message_types(message, [&](std::uint32_t type, std::size_t size) {
+      injector_.observe_message(sender, receiver, type, size);
     });
   }
 

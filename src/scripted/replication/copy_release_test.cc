@@ -171,6 +171,35 @@ TEST_F(CopyReleaseTest, RepairReachesTheLastCopyAcrossCutLinks) {
   EXPECT_EQ(read_status(3).missing_segment_count(), 0);
 }
 
+TEST_F(CopyReleaseTest, RepairReachesTheLastCopyOnAnEvictedNode) {
+  ScriptedCluster& cluster = start_cluster({.node_count = 8});
+  ASSERT_TRUE(write_reading(0, 5));
+  ASSERT_TRUE(wait_for_commit(0, 35 * kSecond));
+  // The other replicas of LP 5.
+  const std::string key = encode_key(kSegmentPrefix, {5, 0});
+  for (const NodeIndex node : {5, 6})
+    ASSERT_EQ(cluster.get_disk(node).image.erase(key), 1);
+  // Each eviction doubles the quarantine, in which node 7 already answers.
+  const auto is_member = [&] {
+    return is_participant(cluster.get_service(0).get_configuration(), 7);
+  };
+  cluster.get_disk(7).hides_segments = true;
+  for (int count = 0; count < 5; ++count) {
+    ASSERT_TRUE(cluster.run_until(10 * kSecond, is_member));
+    cluster.set_suspended(7, true);
+    ASSERT_TRUE(cluster.run_until(10 * kSecond, std::not_fn(is_member)));
+    cluster.set_suspended(7, false);
+  }
+  // It answers the requests from before its eviction.
+  cluster.run_for(kSecond);
+  cluster.get_disk(7).hides_segments = false;
+  // Node 0 has replaced node 7 as a replica.
+  ASSERT_FALSE(cluster.get_disk(0).image.contains(key));
+  EXPECT_TRUE(cluster.run_until(
+      3 * kSecond, [&] { return cluster.get_disk(0).image.contains(key); }));
+  EXPECT_FALSE(is_member());
+}
+
 TEST_F(CopyReleaseTest, AnOldRegisterDoesNotTruncateACurrentReplica) {
   ScriptedCluster& cluster = start_cluster({.node_count = 6});
   const std::vector<NodeIndex> voters = {0, 1, 2, 3, 4};

@@ -4,6 +4,24 @@ from mutations import Mutation
 
 MUTATIONS = [
     Mutation(
+        "keep_silent_detour_of_healed_link",
+        "rpc/route_selector.cc",
+        "detour != detours_.end() && detour->second.is_link_repaired",
+        "!MUTANT && ORIGINAL",
+    ),
+    Mutation(
+        "wait_for_impaired_drained_node",
+        "membership/membership.cc",
+        "state != pb::Member::ACTIVE && is_impaired(index)",
+        "ORIGINAL && (!MUTANT || state == pb::Member::RELIEVED)",
+    ),
+    Mutation(
+        "leave_log_blocked_after_common_stall",
+        "membership/membership.cc",
+        "has_blocked_log(current, degraded)",
+        "(!MUTANT && ORIGINAL)",
+    ),
+    Mutation(
         "keep_switches_in_memory",
         "cluster/version_recorder.cc",
         "*genesis_.mutable_switches() = switches;",

@@ -4,6 +4,12 @@ from mutations import Mutation
 
 MUTATIONS = [
     Mutation(
+        "keep_watermarks_without_activation",
+        "commit/tree_relay.cc",
+        "own_update_.clear_watermarks();",
+        "{ if (!MUTANT) ORIGINAL }",
+    ),
+    Mutation(
         "execute_command_without_fence",
         "control/fence_table.cc",
         "const auto last = last_commands_.find(subject);",

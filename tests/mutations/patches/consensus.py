@@ -4,6 +4,12 @@ from mutations import Mutation
 
 MUTATIONS = [
     Mutation(
+        "vouch_for_any_replaced_disk",
+        "rpc/messenger.cc",
+        "header.disk_id(), header.address())",
+        "MUTANT ? 1 : ORIGINAL",
+    ),
+    Mutation(
         "keep_vote_after_failed_declaration",
         "consensus/voter.cc",
         "void Voter::expire_declaration() {",

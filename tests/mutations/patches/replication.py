@@ -4,6 +4,18 @@ from mutations import Mutation
 
 MUTATIONS = [
     Mutation(
+        "repair_without_evicted_nodes",
+        "replication/segment_loader.cc",
+        "if (member.state() != pb::Member::EVICTED) continue;",
+        "ORIGINAL if (MUTANT) continue;",
+    ),
+    Mutation(
+        "keep_discarding_sealer",
+        "replication/replica_store.cc",
+        "replica.role == LogRole::kWitness",
+        "!MUTANT && ORIGINAL",
+    ),
+    Mutation(
         "skip_fsync_of_log",
         "replication/replica_store.cc",
         "  write_start_times_.push_back(",

@@ -69,6 +69,25 @@ MUTATIONS = [
         "commit.batch_counts(primary) > 0",
         "(MUTANT || ORIGINAL)",
     ),
+    # The three above together, which the simulator must detect by a broken promise.
+    Mutation(
+        "continue_term_of_failed_replacement",
+        "membership/disk_replacement.cc",
+        "member.set_url(owner->url());",
+        "if (MUTANT) member.set_continued_term(owner->continued_term()); ORIGINAL",
+    ),
+    Mutation(
+        "continue_term_of_failed_replacement",
+        "placement/terms.cc",
+        "member.state() == pb::Member::ACTIVE",
+        "MUTANT || ORIGINAL",
+    ),
+    Mutation(
+        "continue_term_of_failed_replacement",
+        "replication/tentative_history.cc",
+        "commit.batch_counts(primary) > 0",
+        "(MUTANT || ORIGINAL)",
+    ),
     Mutation(
         "fence_no_lp_of_request",
         "replication/replica_server.cc",
