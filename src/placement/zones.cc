@@ -68,8 +68,9 @@ std::set<NodeIndex> choose_voters(std::span<const std::string> names,
   std::map<std::string, std::size_t> counts;
   std::vector<NodeIndex> nodes(names.size());
   std::iota(nodes.begin(), nodes.end(), 0);
-  std::ranges::stable_partition(
-      nodes, [&](NodeIndex node) { return !avoided_nodes.contains(node); });
+  std::stable_partition(nodes.begin(), nodes.end(), [&](NodeIndex node) {
+    return !avoided_nodes.contains(node);
+  });
   for (const NodeIndex node : nodes) {
     if (voters.size() == voter_count || avoided_nodes.contains(node)) break;
     if (names[node].empty() || ++counts[names[node]] <= kMaxFaultCount)
