@@ -18,10 +18,11 @@ std::size_t compute_options_hash(const BridgeOptions& options) {
                   fields.ignored, options.broker.topic_filters));
 }
 
-// The traffic of bridges is no input.
+// The traffic of bridges and of `twinwarp events` is no input.
 bool is_bridge_topic(const std::string& topic) {
   return topic.starts_with("twinwarp/") &&
-         (topic.ends_with("/marker") || topic.ends_with("/refusals"));
+         (topic.starts_with("twinwarp/events/") || topic.ends_with("/marker") ||
+          topic.ends_with("/refusals"));
 }
 
 MqttDecoder::Result create_copy_result() {
@@ -84,7 +85,7 @@ MqttDecoder::Result MessageReader::start_connection(
   arrivals_.start_connection(is_session_resumed);
   arrivals_.renumber_entries(redelivered_hashes);
   if (!is_session_resumed) copies_ = {};
-  return decoder_.handle_reconnect(times);
+  return decoder_.handle_reconnect(times, is_session_resumed);
 }
 
 MqttDecoder::Result MessageReader::read_message(const ReceivedMessage& message,

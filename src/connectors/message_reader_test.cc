@@ -360,5 +360,38 @@ TEST_F(MessageReaderTest, CrashedBrokersQueueMayStartAtPacketId1) {
   EXPECT_THAT(deliver_message(queued), create_conflict_matcher());
 }
 
+TEST_F(MessageReaderTest, LostSessionIsBadQualityAlsoForQos1) {
+  publish_message("p/weld/fault", R"({"time": 1, "value": 1})");
+
+  EXPECT_THAT(restart_bridge(), IsEmpty());
+  EXPECT_THAT(finish_batch(reader->start_connection(false, take_times())),
+              ElementsAre("weld.fault@5000=null"));
+}
+
+TEST_F(MessageReaderTest, WillAffectsTheCurrentTopicsBelowItsParent) {
+  const auto publish_value = [this](const char* topic, const char* sensor) {
+    publish_message(
+        topic,
+        fmt::format(R"({{"sensor": "{}", "t": 1, "value": 1}})", sensor));
+  };
+  publish_value("p/d1", "a");
+  publish_value("p/d1/x", "weld.b");
+  publish_value("p/d10", "weld.fault");
+  publish_value("p/d1/y", "weld.current");
+  publish_value("p/d2", "weld.current");
+
+  EXPECT_THAT(publish_message("p/d1/status", "offline"),
+              ElementsAre("a@5000=null", "weld.b@5000=null"));
+  EXPECT_THAT(publish_message("p/d1/status", "offline"), IsEmpty());
+}
+
+TEST_F(MessageReaderTest, PublishedEventIsNoReading) {
+  options.broker.topic_filters = {"#"};
+
+  EXPECT_THAT(publish_message("twinwarp/events/correction/seal",
+                              R"({"time": 1, "count": 1})"),
+              IsEmpty());
+}
+
 }  // namespace
 }  // namespace twinwarp

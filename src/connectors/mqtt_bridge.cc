@@ -37,6 +37,8 @@ constexpr Duration kMaxReadInterval = kSecond;
 // 1, has no backlog and so drops them.
 constexpr int kMaxUnreturnedMarkerCount = 20;
 constexpr std::size_t kMaxDecodeBatchSize = 20000;
+// The watermark and the broker's connection wait for a batch.
+constexpr Duration kMaxDecodeBatchDuration = 200 * kMillisecond;
 constexpr std::size_t kMaxBufferedReadingCount = 5'000'000;
 constexpr RetryPolicy kReconnectPolicy{.initial_delay = 50 * kMillisecond,
                                        .max_delay = 200 * kMillisecond};
@@ -86,6 +88,8 @@ class MqttBridge {
     const pb::MqttState state = reader_.take_loaded_state();
     if (state.has_delivers_copies())
       saved_delivers_copies_ = state.delivers_copies();
+    // The saved readings wait for the claims of the saved bindings.
+    add_result(reader_.get_decoder().take_result(), "", false);
     pending_.import_state(state);
     if (options.is_holding) publishers_.import_state(state);
     signals_.async_wait([this](auto... /*result*/) { is_stopping_ = true; });
@@ -181,6 +185,7 @@ class MqttBridge {
     broker.topic_filters.insert(broker.topic_filters.end(),
                                 options_.will_filters.begin(),
                                 options_.will_filters.end());
+    broker.retained_filters = options_.will_filters;
     broker.topic_filters.push_back(marker_topic_);
     for (const std::string& filter : options_.broker.topic_filters) {
       if (const auto wider_filter = widen_sparkplug_filter(filter)) {
@@ -437,7 +442,10 @@ class MqttBridge {
     detect_lost_hold();
     const Time last_monotonic_time = get_decodable_time();
     bool has_qos_1 = false;
-    for (std::size_t count = 0; count < kMaxDecodeBatchSize; ++count) {
+    const Time deadline = clock_.get_monotonic_time() + kMaxDecodeBatchDuration;
+    for (std::size_t count = 0;
+         count < kMaxDecodeBatchSize && clock_.get_monotonic_time() < deadline;
+         ++count) {
       const auto entry = queue_.pop_entry(last_monotonic_time);
       if (!entry) break;
       has_qos_1 |= entry->message.packet_id != 0 && !entry->is_marker;

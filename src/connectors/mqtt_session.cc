@@ -235,8 +235,12 @@ void MqttSession::handle_connack(int reason, bool supports_subscription_ids) {
     return;
   }
   is_connected_ = true;
-  // A retained message is an old value, not a new reading.
   for (const std::string& filter : filters_) {
+    // A retained value is old, and no new reading.
+    const int retain_handling =
+        std::ranges::count(options_.retained_filters, filter) > 0
+            ? MQTT_SUB_OPT_SEND_RETAIN_ALWAYS
+            : MQTT_SUB_OPT_SEND_RETAIN_NEVER;
     mosquitto_property* properties = nullptr;
     if (supports_subscription_ids && options_.uses_subscription_ids) {
       mosquitto_property_add_varint(&properties,
@@ -245,7 +249,7 @@ void MqttSession::handle_connack(int reason, bool supports_subscription_ids) {
     }
     status_.Update(convert_result(
         mosquitto_subscribe_v5(client_.get(), nullptr, filter.c_str(), 1,
-                               MQTT_SUB_OPT_SEND_RETAIN_NEVER, properties)));
+                               retain_handling, properties)));
     mosquitto_property_free_all(&properties);
   }
 }

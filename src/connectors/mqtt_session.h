@@ -22,6 +22,8 @@ struct MqttOptions {
   std::vector<std::string> topic_filters;
   // The broker may deny these.
   std::vector<std::string> optional_filters;
+  // Those of `topic_filters` whose retained messages each connection reads.
+  std::vector<std::string> retained_filters;
   bool is_persistent = true;
   // Set it to the result of probe_delivers_copies.
   bool uses_subscription_ids = false;

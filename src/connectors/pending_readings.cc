@@ -1,9 +1,27 @@
 #include "connectors/pending_readings.h"
 
+#include <algorithm>
+#include <iterator>
+
 #include "absl/container/flat_hash_set.h"
 #include "formats/mqtt/mqtt_reading.h"
 
 namespace twinwarp {
+namespace {
+
+pb::MqttReading encode_named_reading(const NamedReading& reading) {
+  pb::MqttReading stored =
+      encode_mqtt_reading({reading.time, 0, reading.sequence, reading.value});
+  stored.set_sensor(reading.sensor);
+  return stored;
+}
+
+NamedReading decode_named_reading(const pb::MqttReading& stored) {
+  const Reading decoded = decode_mqtt_reading(stored, 0);
+  return {stored.sensor(), decoded.time, decoded.sequence, decoded.value};
+}
+
+}  // namespace
 
 void PendingReadings::add_readings(const std::string& topic,
                                    bool blocks_acknowledgement,
@@ -22,8 +40,10 @@ void PendingReadings::remove_readings(
   for (const OutgoingReading& reading : decided_readings) {
     Message& message = messages_.at(reading.context);
     if (message.blocks_acknowledgement) --blocking_count_;
-    if (--message.reading_count == 0) messages_.erase(reading.context);
-    if (detached_readings_.erase(reading.context) > 0 &&
+    if (--message.reading_count > 0) continue;
+    messages_.erase(reading.context);
+    if ((detached_readings_.erase(reading.context) > 0 ||
+         buffered_messages_.erase(reading.context) > 0) &&
         reading.context <= saved_context_) {
       archived_contexts_.push_back(reading.context);
     }
@@ -43,26 +63,40 @@ void PendingReadings::import_state(const pb::MqttState& state) {
       state.archived_ids().begin(), state.archived_ids().end());
   for (const pb::MqttUnarchivedReading& stored : state.unarchived_readings()) {
     if (archived_ids.contains(stored.id())) continue;
-    const Reading decoded = decode_mqtt_reading(stored.reading(), 0);
-    const NamedReading reading{stored.reading().sensor(), decoded.time,
-                               decoded.sequence, decoded.value};
+    const NamedReading reading = decode_named_reading(stored.reading());
     options_.send_reading(
         {reading, add_detached_reading(stored.topic(), reading)});
+  }
+  for (const pb::MqttBufferedMessage& stored : state.buffered_messages()) {
+    pb::MqttReadings list;
+    if (archived_ids.contains(stored.id()) ||
+        !list.ParseFromString(stored.readings())) {
+      continue;
+    }
+    std::vector<NamedReading> readings;
+    std::ranges::transform(list.readings(), std::back_inserter(readings),
+                           decode_named_reading);
+    send_readings(stored.topic(), false, std::move(readings));
   }
 }
 
 void PendingReadings::export_state(bool is_snapshot,
                                    pb::MqttState& state) const {
-  for (auto entry =
-           detached_readings_.upper_bound(is_snapshot ? 0 : saved_context_);
+  const std::uint64_t exported_context = is_snapshot ? 0 : saved_context_;
+  for (auto entry = detached_readings_.upper_bound(exported_context);
        entry != detached_readings_.end(); ++entry) {
     const auto& [context, reading] = *entry;
     pb::MqttUnarchivedReading& stored = *state.add_unarchived_readings();
     stored.set_id(context);
     stored.set_topic(messages_.at(context).topic);
-    *stored.mutable_reading() =
-        encode_mqtt_reading({reading.time, 0, reading.sequence, reading.value});
-    stored.mutable_reading()->set_sensor(reading.sensor);
+    *stored.mutable_reading() = encode_named_reading(reading);
+  }
+  for (auto entry = buffered_messages_.upper_bound(exported_context);
+       entry != buffered_messages_.end(); ++entry) {
+    pb::MqttBufferedMessage& stored = *state.add_buffered_messages();
+    stored.set_id(entry->first);
+    stored.set_topic(messages_.at(entry->first).topic);
+    stored.set_readings(entry->second);
   }
   if (is_snapshot) return;
   state.mutable_archived_ids()->Add(archived_contexts_.begin(),
@@ -96,7 +130,14 @@ void PendingReadings::send_readings(const std::string& topic,
   if (readings.empty()) return;
   messages_[++last_context_] = {topic, blocks_acknowledgement, readings.size()};
   count_ += readings.size();
-  if (blocks_acknowledgement) blocking_count_ += readings.size();
+  if (blocks_acknowledgement) {
+    blocking_count_ += readings.size();
+  } else {
+    pb::MqttReadings list;
+    for (const NamedReading& reading : readings)
+      *list.add_readings() = encode_named_reading(reading);
+    buffered_messages_.emplace(last_context_, list.SerializeAsString());
+  }
   for (NamedReading& reading : readings) {
     options_.send_reading({std::move(reading), last_context_});
   }

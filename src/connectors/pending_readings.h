@@ -17,7 +17,8 @@ namespace twinwarp {
 //
 // The broker's window bounds the readings that an acknowledgement waits for. Of
 // the others, a full buffer keeps only the last of each sensor, and reports bad
-// quality in place of the first that it drops.
+// quality in place of the first that it drops. No broker delivers those others
+// again, so they are saved until they are decided.
 class PendingReadings {
  public:
   struct Options {
@@ -47,9 +48,9 @@ class PendingReadings {
     return detached_readings_.contains(reading.context);
   }
 
-  // Sends the detached readings of an earlier run.
+  // Sends the detached and buffered readings of an earlier run.
   void import_state(const pb::MqttState& state);
-  // Adds the detached readings, or their changes since confirm_save.
+  // Adds those readings, or their changes since confirm_save.
   void export_state(bool is_snapshot, pb::MqttState& state) const;
   // Call this once the exported readings are durable.
   void confirm_save();
@@ -90,6 +91,9 @@ class PendingReadings {
   std::map<std::string, KeptReading> kept_readings_by_sensor_;
   // By context.
   std::map<std::uint64_t, NamedReading> detached_readings_;
+  // The serialized pb::MqttReadings of each message that blocks no
+  // acknowledgement, by context.
+  std::map<std::uint64_t, std::string> buffered_messages_;
   // Of the saved readings that are decided since the last confirm_save.
   std::vector<std::uint64_t> archived_contexts_;
   std::uint64_t last_context_ = 0;

@@ -60,5 +60,32 @@ TEST(PendingReadingsTest, DetachedReadingIsSavedBeforeItsAcknowledgement) {
   EXPECT_TRUE(restarted.is_detached(sent[0]));
 }
 
+TEST(PendingReadingsTest, RestartSendsUndecidedReadingsWithoutRedelivery) {
+  std::vector<OutgoingReading> sent;
+  const PendingReadings::Options options{
+      10, [&](OutgoingReading reading) { sent.push_back(std::move(reading)); }};
+  PendingReadings pending(options);
+  const NamedReading undecided{"b", 2, 3, Value::from_string("B1")};
+  pending.add_readings("p/a", false, {{"a", 1}});
+  pending.add_readings("p/b", false, {undecided});
+  pending.add_readings("p/c", true, {{"c", 3}});
+  pb::MqttState changes;
+  pending.export_state(false, changes);
+  pending.confirm_save();
+  pending.remove_readings(std::span(sent).first(1));
+  pending.export_state(false, changes);
+  pb::MqttState snapshot;
+  pending.export_state(true, snapshot);
+
+  for (const pb::MqttState& state : {changes, snapshot}) {
+    sent.clear();
+    PendingReadings restarted(options);
+    restarted.import_state(state);
+    ASSERT_EQ(sent.size(), 1);
+    EXPECT_EQ(sent[0].reading, undecided);
+    EXPECT_EQ(restarted.get_topic(sent[0]), "p/b");
+  }
+}
+
 }  // namespace
 }  // namespace twinwarp

@@ -116,26 +116,34 @@ MqttDecoder::Result MqttDecoder::decode_will(const MqttMessage& message,
   // Empty if the topic has one level.
   const std::string parent =
       message.topic.substr(0, message.topic.rfind('/') + 1);
-  const auto is_affected = [&](const SensorTracker::Origin& origin) {
-    return !is_sparkplug_topic(origin.topic) &&
-           (origin.topic.starts_with(parent) ||
-            origin.topic ==
-                std::string_view(parent).substr(0, parent.size() - 1));
+  const auto is_affected = [](const SensorTracker::Origin& origin) {
+    return !is_sparkplug_topic(origin.topic);
   };
   if (*is_online ||
-      tracker_.add_deaths(is_affected, times.earliest_time) == 0) {
+      tracker_.add_deaths(parent, is_affected, times.earliest_time) == 0) {
     builder_.add_ignored("will that affects no sensor");
   }
   return take_result();
 }
 
-MqttDecoder::Result MqttDecoder::handle_reconnect(Times times) {
+MqttDecoder::Result MqttDecoder::handle_reconnect(Times times,
+                                                  bool is_session_resumed) {
   sparkplug_.end_sessions(times.earliest_time, times.arrival_time);
   tracker_.start_message({}, times.arrival_time, times.arrival_time);
-  tracker_.add_deaths(
-      [](const SensorTracker::Origin& origin) { return origin.has_qos_0; },
+  const std::size_t death_count = tracker_.add_deaths(
+      "",
+      [&](const SensorTracker::Origin& origin) {
+        return origin.has_qos_0 || !is_session_resumed;
+      },
       times.earliest_time);
-  return take_result();
+  Result result = take_result();
+  if (!is_session_resumed && death_count > 0) {
+    result.warnings.push_back(fmt::format(
+        "the broker has lost the session and its messages, so {} sensors have "
+        "bad quality until their next values; turn on its persistence",
+        death_count));
+  }
+  return result;
 }
 
 void MqttDecoder::replace_binding(const SeriesBinding& binding) {

@@ -71,8 +71,9 @@ class MqttDecoder {
   Result decode_will(const MqttMessage& message, Times times);
 
   // Call this after a new connection to the broker, which has kept no message
-  // with QoS 0. Reports bad quality for the sensors of such messages.
-  Result handle_reconnect(Times times);
+  // with QoS 0. Reports bad quality for the sensors of such messages, or for
+  // all if the broker has lost the session.
+  Result handle_reconnect(Times times, bool is_session_resumed = true);
 
   // See SparkplugDecoder. The next result has the commands.
   void request_rebirths(Time now) { sparkplug_.request_rebirths(now); }
@@ -92,10 +93,12 @@ class MqttDecoder {
   // Continues an earlier run, whose exports are concatenated in `state`.
   void import_state(const pb::MqttState& state);
 
+  // Returns what no other call has returned, as after import_state.
+  Result take_result();
+
  private:
   void decode_json(const MqttMessage& message, Time arrival_time);
   void mark_queued_event(Reading& reading, Times times);
-  Result take_result();
 
   const MqttFormatOptions& options_;
   std::vector<SeriesBinding> new_bindings_;

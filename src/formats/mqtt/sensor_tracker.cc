@@ -108,9 +108,8 @@ bool SensorTracker::add_event_restatement(SensorIndex sensor,
 
 void SensorTracker::add_death(SensorIndex sensor, Time time) {
   add_correction(sensor, time);
-  SensorState& state = modify_state(sensor);
-  state.is_dead = true;
-  const std::optional<Reading> last_reading = state.newest_reading;
+  mark_dead(sensor);
+  const std::optional<Reading> last_reading = states_[sensor].newest_reading;
   Reading death{time, sensor, 0, Value::from_bad_quality()};
   insert_reading(death);
   // See is_device_death.
@@ -120,11 +119,21 @@ void SensorTracker::add_death(SensorIndex sensor, Time time) {
 }
 
 std::size_t SensorTracker::add_deaths(
+    const std::string& parent,
     absl::FunctionRef<bool(const Origin&)> is_affected, Time time) {
   std::set<SensorIndex> sensors;
-  for (const auto& [sensor, state] : states_) {
-    if (!state.is_dead && is_affected(state.origin)) sensors.insert(sensor);
-  }
+  const auto add_sensors = [&](const std::string& prefix, bool is_whole_topic) {
+    for (auto entry = live_sensors_.lower_bound({prefix, 0});
+         entry != live_sensors_.end() &&
+         (is_whole_topic ? entry->first == prefix
+                         : entry->first.starts_with(prefix));
+         ++entry) {
+      if (is_affected(states_[entry->second].origin))
+        sensors.insert(entry->second);
+    }
+  };
+  add_sensors(parent, /*is_whole_topic=*/false);
+  add_sensors(parent.substr(0, parent.size() - 1), /*is_whole_topic=*/true);
   for (const SensorIndex sensor : sensors) add_death(sensor, time);
   return sensors.size();
 }
@@ -166,7 +175,7 @@ void SensorTracker::discard_future_time(SensorIndex sensor, Time time) {
 }
 
 void SensorTracker::release_sensor(SensorIndex sensor) {
-  modify_state(sensor).is_dead = true;
+  mark_dead(sensor);
   corrections_.erase(sensor);
 }
 
@@ -222,6 +231,7 @@ void SensorTracker::import_sensor(SensorIndex sensor,
       {stored.topic(), stored.has_qos_0()},
       stored.is_dead(),
       stored.is_level()};
+  if (!stored.is_dead()) live_sensors_.emplace(stored.topic(), sensor);
   for (const pb::MqttReading& reading : stored.undecided_readings())
     add_generated_reading(decode_mqtt_reading(reading, sensor));
 }
@@ -233,9 +243,19 @@ SensorTracker::SensorState& SensorTracker::modify_state(SensorIndex sensor) {
 
 SensorTracker::SensorState& SensorTracker::record_origin(SensorIndex sensor) {
   SensorState& state = modify_state(sensor);
+  if (state.is_dead || state.origin.topic != origin_.topic) {
+    live_sensors_.erase({state.origin.topic, sensor});
+    live_sensors_.emplace(origin_.topic, sensor);
+  }
   state.origin = origin_;
   state.is_dead = false;
   return state;
+}
+
+void SensorTracker::mark_dead(SensorIndex sensor) {
+  SensorState& state = modify_state(sensor);
+  state.is_dead = true;
+  live_sensors_.erase({state.origin.topic, sensor});
 }
 
 std::optional<Reading> SensorTracker::find_overriding_reading(

@@ -2,8 +2,10 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include "absl/container/flat_hash_map.h"
@@ -50,8 +52,10 @@ class SensorTracker {
   // could count as an event or change how later ones count.
   bool add_event_restatement(SensorIndex sensor, const Sample& sample);
   void add_death(SensorIndex sensor, Time time);
-  // Skips sensors without a value since their last death. Returns the count.
-  std::size_t add_deaths(absl::FunctionRef<bool(const Origin&)> is_affected,
+  // Considers the sensors with a value since their last death, and a topic at
+  // or below `parent`, which is empty or ends with a slash. Returns the count.
+  std::size_t add_deaths(const std::string& parent,
+                         absl::FunctionRef<bool(const Origin&)> is_affected,
                          Time time);
   // Adds at most one correction for each sensor, at or after `earliest_time`.
   void add_corrections(Time earliest_time);
@@ -95,6 +99,7 @@ class SensorTracker {
   SensorState& modify_state(SensorIndex sensor);
   // The same for a sensor for which the current message has a value.
   SensorState& record_origin(SensorIndex sensor);
+  void mark_dead(SensorIndex sensor);
   // Returns the newest reading if it is an inserted one after `time`.
   std::optional<Reading> find_overriding_reading(SensorIndex sensor, Time time);
   // Does nothing unless `sensor` needs one.
@@ -106,6 +111,8 @@ class SensorTracker {
 
   BatchBuilder& builder_;
   absl::flat_hash_map<SensorIndex, SensorState> states_;
+  // The sensors that are not dead, after the topics of their origins.
+  std::set<std::pair<std::string, SensorIndex>> live_sensors_;
   absl::flat_hash_set<SensorIndex> changed_sensors_;
   std::map<SensorIndex, Value> corrections_;
   Origin origin_;

@@ -13,6 +13,7 @@ namespace {
 
 using Metric = pb::SparkplugMetric;
 
+constexpr std::uint32_t kTemplateDatatype = 19;
 constexpr std::uint64_t kSequenceModulus = 256;
 // A larger gap is a restart or a loss, so no message waits for it to close.
 constexpr std::uint64_t kMaxReorderDistance = 32;
@@ -104,6 +105,10 @@ class SparkplugDecoder::PayloadDecoder {
       }
       return;
     }
+    if ((metric.is_null() || !own.is_good.value_or(true)) &&
+        add_null_members(*name, own)) {
+      return;
+    }
     // A birth states what holds now, however long ago the value changed.
     const bool is_restated = is_birth_ && !own.is_historical;
     Time change_time = kMinTime;
@@ -138,6 +143,25 @@ class SparkplugDecoder::PayloadDecoder {
     } else {
       tracker_.add_measurement(*sensor, *sample, own.is_historical);
     }
+  }
+
+  // Returns false unless `name` is a template instance with known members.
+  bool add_null_members(const std::string& name, const Parent& instance) {
+    if (device_.datatypes[name] != kTemplateDatatype) return false;
+    std::set<std::string> member_names;
+    for (const auto& [member_name, datatype] : device_.datatypes) {
+      if (datatype != kTemplateDatatype &&
+          member_name.starts_with(instance.prefix)) {
+        member_names.insert(member_name.substr(instance.prefix.size()));
+      }
+    }
+    Metric member;
+    member.set_is_null(true);
+    for (const std::string& member_name : member_names) {
+      member.set_name(member_name);
+      add_metric(member, instance);
+    }
+    return !member_names.empty();
   }
 
   absl::StatusOr<Sample> create_sample(const Metric& metric,
@@ -315,8 +339,12 @@ void SparkplugDecoder::apply_message(const NodeId& id, const Message& message,
   }
   const bool is_birth = message.action == "BIRTH";
   const bool is_node_birth = is_birth && !message.device_id;
+  const bool has_gap = node.count_missing_messages(message) > 0;
+  // Any metric may have changed in a gap. A constant sequence shows none.
+  if (has_gap && !is_node_birth && payload.seq() != node.last_sequence)
+    end_node(node, message.earliest_time);
   // A gap may hide a birth that gave the aliases other meanings.
-  if (is_node_birth || node.count_missing_messages(message) > 0) {
+  if (is_node_birth || has_gap) {
     for (auto& [device_id, device] : node.devices) device.alias_names.clear();
     node.is_in_session = is_node_birth;
   }

@@ -105,7 +105,8 @@ TEST_F(SparkplugDecoderTest, RequestsRebirthAfterGapButNotAfterWrapOrRepeat) {
         decode_payload("NDATA/n", fmt::format("seq: {}", count / 2 % 256)),
         IsEmpty());
   }
-  EXPECT_THAT(decode_payload("NDATA/n", "seq: 90"), ElementsAre(kRebirthTopic));
+  EXPECT_THAT(decode_payload("NDATA/n", "seq: 90"),
+              ElementsAre("a@150=null", "done@150=null", kRebirthTopic));
   times.arrival_time = kSecond;
   EXPECT_THAT(decode_payload("NDATA/n", "seq: 91"), IsEmpty());
   times.arrival_time = SparkplugDecoder::kRebirthInterval;
@@ -131,7 +132,8 @@ TEST_F(SparkplugDecoderTest, RestoresTheOrderOfSwappedMessages) {
   EXPECT_THAT(format_result(decoder.expire_messages(kDeadline - 1, times)),
               IsEmpty());
   EXPECT_THAT(format_result(decoder.expire_messages(kDeadline, times)),
-              ElementsAre(HasSubstr("alias=1"), kRebirthTopic));
+              ElementsAre("a@200#3=null", "done@150=null", HasSubstr("alias=1"),
+                          kRebirthTopic));
 }
 
 TEST(SparkplugFilterTest, WidensAFilterThatOmitsMessagesOfAnEdgeNode) {
@@ -149,13 +151,16 @@ TEST_F(SparkplugDecoderTest, AliasesDoNotOutliveALostBirth) {
   decode_payload("NDATA/n", "seq: 2");
 
   EXPECT_THAT(decode_payload("NDATA/n", data + "1"),
-              ElementsAre(HasSubstr("alias=1"), kRebirthTopic));
+              ElementsAre("a@150=null", "done@150=null", HasSubstr("alias=1"),
+                          kRebirthTopic));
   EXPECT_THAT(decode_payload("NDATA/n", data + "2"),
               ElementsAre(HasSubstr("alias=1")));
+  decode_payload("NDATA/n", R"(timestamp: 200 seq: 3
+      metrics {name: "a" int_value: 1} metrics {name: "done" int_value: 1})");
   // The death of the session whose birth was lost.
   EXPECT_THAT(
       decode_payload("NDEATH/n", R"(metrics {name: "bdSeq" long_value: 8})"),
-      ElementsAre("a@150=null", "done@150=null"));
+      ElementsAre("a@200#1=null", "done@200#1=null"));
 }
 
 TEST_F(SparkplugDecoderTest, ReconnectEndsEverySession) {
@@ -237,7 +242,8 @@ TEST_F(SparkplugDecoderTest, RepeatsTheRequestUntilTheBirthArrives) {
     times.arrival_time += SparkplugDecoder::kRebirthInterval;
     return format_result(decoder.expire_messages(0, times));
   };
-  EXPECT_THAT(decode_payload("NDATA/n", "seq: 90"), ElementsAre(kRebirthTopic));
+  EXPECT_THAT(decode_payload("NDATA/n", "seq: 90"),
+              ElementsAre("a@150=null", "done@150=null", kRebirthTopic));
 
   EXPECT_THAT(advance_interval(), ElementsAre(kRebirthTopic));
   decode_payload("NBIRTH/n", "timestamp: 200 seq: 0");
@@ -292,6 +298,27 @@ TEST_F(SparkplugDecoderTest, RefusesWhatItCannotReadExactly) {
               ElementsAre(HasSubstr("timestamp=0"), HasSubstr("datatype")));
   EXPECT_THAT(decode_payload("DDATA/n", ""),
               ElementsAre(HasSubstr("topic must be")));
+}
+
+TEST_F(SparkplugDecoderTest, EachGapIsBadQualityUntilTheNextValue) {
+  const std::string data =
+      R"(timestamp: 200 metrics {name: "a" double_value: 1} seq: )";
+
+  EXPECT_THAT(
+      decode_payload("NDATA/n", data + "50"),
+      ElementsAre("a@150=null", "done@150=null", "a@200=1", kRebirthTopic));
+  EXPECT_THAT(decode_payload("NDATA/n", "seq: 51"), IsEmpty());
+  EXPECT_THAT(decode_payload("NDATA/n", "seq: 53"),
+              ElementsAre("a@200#1=null"));
+}
+
+TEST_F(SparkplugDecoderTest, NullTemplateInstanceHasNullMembers) {
+  decode_payload("DBIRTH/n/d", R"(timestamp: 300 seq: 1 metrics {name: "gun"
+      datatype: 19 template_value {metrics {name: "I" float_value: 0.5}}})");
+
+  EXPECT_THAT(decode_payload("DDATA/n/d", R"(timestamp: 400 seq: 2
+                  metrics {name: "gun" is_null: true})"),
+              ElementsAre("weld.b@400=null"));
 }
 
 }  // namespace

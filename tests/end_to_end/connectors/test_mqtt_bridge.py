@@ -126,6 +126,21 @@ def test_repeats_a_late_state_and_reports_a_dead_device(cluster, broker, peer):
         assert bridge.stop()["resent"] >= 1
 
 
+def test_restart_reads_a_retained_will_with_qos_0(cluster, broker, peer):
+    with run_bridge(cluster, broker, "--will-topic", "plant/+/status") as bridge:
+        t = get_future_time()
+        peer.publish("plant/cell/seal.flow", {"time": t, "value": 1})
+        assert_stored_once(cluster, [("seal.flow", t, 1)])
+        bridge.stop()
+        peer.publish("plant/cell/status", b"offline", qos=0, retain=True)
+        # The broker has then handled the will.
+        peer.publish("other", 1)
+        bridge.start()
+
+        readings = export_readings(cluster, t, get_future_time())
+        assert [x[2] for x in readings if x[0] == "seal.flow"] == [1, None]
+
+
 def test_follows_a_sparkplug_session(cluster, broker, peer):
     name, alias, datatype, int_value, long_value, double_value = 1, 2, 4, 10, 11, 13
     session = {name: b"bdSeq", datatype: 4, long_value: 5}
@@ -187,7 +202,7 @@ def test_reads_one_sparkplug_device_in_order_of_sequence(cluster, broker, peer):
 
         # The last message waits for sequence 4 until the reorder timeout.
         assert peer.messages.get(timeout=60).topic == "spBv1.0/paint/NCMD/edge"
-        assert_stored_once(cluster, [("seal.flow", t, 1), ("seal.flow", t, 3)])
+        assert_stored_once(cluster, [("seal.flow", t, x) for x in (1, 3, None)])
         assert bridge.stop()["refused"] == 1
 
 
