@@ -11,4 +11,6 @@
   with any such file.
 - **Test:** `test_offline_backup_has_tokens_revocations_and_the_log` and
   `test_earlier_token_file_and_reload_still_work`.
+- **Further:** `restore` also reads the revocations of any former database in `data_dir`, and the node delivers them through
+  its outbox (`test_restore_keeps_the_revocations_of_a_former_database`).
 - **Cost:** One more request in `revoke-token`.

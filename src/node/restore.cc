@@ -19,6 +19,7 @@
 #include "node/backup.h"
 #include "node/backup_reader.h"
 #include "node/credentials.h"
+#include "node/former_revocations.h"
 #include "node/genesis.h"
 #include "node/late_backup.h"
 #include "node/secrets.h"
@@ -27,6 +28,7 @@
 #include "placement/zones.h"
 #include "replication/replica_store.h"
 #include "storage/disk_storage.h"
+#include "table/table_outbox.h"
 #include "table/table_store.h"
 
 namespace twinwarp {
@@ -237,6 +239,7 @@ class HistoryWriter {
   // `lps` is sorted. `batch` is written last.
   absl::Status write_database(const fs::path& directory,
                               const std::vector<LpIndex>& lps, bool is_voter,
+                              const pb::TableRows& revocations,
                               WriteBatch batch) {
     TWINWARP_ASSIGN_OR_RETURN(
         storage_, DiskStorage::open(directory, [this](auto function) {
@@ -248,6 +251,7 @@ class HistoryWriter {
           std::bind_front(&HistoryWriter::write_durably, this)));
     }
     TableStore table(*storage_);
+    table.merge_rows(revocations.rows());
     TWINWARP_RETURN_IF_ERROR(read_table_backup(archive_.directory, is_voter,
                                                [&](const pb::TableRows& rows) {
                                                  table.merge_rows(rows.rows());
@@ -421,10 +425,9 @@ void print_token_warning(const BackupArchive& archive,
   std::vector<std::string> names;
   for (const Token& token : tokens.list_tokens()) names.push_back(token.name);
   fmt::print(stderr,
-             "warning: the restored cluster accepts the tokens [{}]; revoke "
-             "again any that was revoked after {}, "
-             "or first extend the backup from a surviving disk with `backup "
-             "--data-dir`\n",
+             "warning: the restored cluster accepts the tokens [{}], unless a "
+             "former database in a node's data_dir revokes them; revoke again "
+             "any that was revoked after {}\n",
              fmt::join(names, ", "), format_time(get_records_time(archive)));
 }
 
@@ -447,9 +450,13 @@ absl::Status restore_node(const BackupArchive& archive,
                             load_compatible_model(archive, time, settings));
   const fs::path& data_directory = config.nodes[node].data_directory;
   TWINWARP_RETURN_IF_ERROR(create_directories_durably(data_directory));
+  const fs::path target = config.nodes[node].get_database_directory();
+  const pb::TableRows revocations =
+      config.credentials_directory && !fs::exists(target)
+          ? read_former_revocations(data_directory)
+          : pb::TableRows();
   TWINWARP_ASSIGN_OR_RETURN(const FileDescriptor lock,
                             lock_directory(data_directory, 0));
-  const fs::path target = config.nodes[node].get_database_directory();
   if (fs::exists(target)) {
     return absl::AlreadyExistsError(
         fmt::format("node {} has a database; move \"{}\" away first", node,
@@ -463,6 +470,8 @@ absl::Status restore_node(const BackupArchive& archive,
   state.set_backup_time(time);
   WriteBatch batch;
   write_genesis(genesis, node, batch);
+  for (const pb::TableRow& row : revocations.rows())
+    write_outbox_row(row, batch);
   const bool is_voter = VoterSet(genesis).contains_node(node);
   if (is_voter) {
     write_initial_register(genesis, time, state, batch);
@@ -478,7 +487,7 @@ absl::Status restore_node(const BackupArchive& archive,
       HistoryWriter(archive, interval, floor, *model.model)
           .write_database(temporary,
                           list_replica_lps(state.configuration(), node),
-                          is_voter, std::move(batch));
+                          is_voter, revocations, std::move(batch));
   if (status.ok()) return rename_durably(temporary, target);
   fs::remove_all(temporary);
   return status;

@@ -40,14 +40,14 @@ bool has_damaged_value(DiskStorage& storage) {
   }
 }
 
+}  // namespace
+
 bool is_database(const fs::path& directory) {
   // Formats 1 and 2 lack some of them.
   return fs::exists(directory / kMirrorName) ||
          fs::exists(directory / kSegmentsName) ||
          fs::exists(directory / "LOCK");
 }
-
-}  // namespace
 
 absl::StatusOr<std::vector<fs::path>> find_databases(
     const fs::path& directory) {

@@ -9,6 +9,8 @@
 
 namespace twinwarp {
 
+bool is_database(const std::filesystem::path& directory);
+
 // Returns the databases in `directory`, which is one itself, a node's data_dir,
 // or the --data-dir of `cluster up`.
 absl::StatusOr<std::vector<std::filesystem::path>> find_databases(

@@ -24,6 +24,10 @@ RowMap read_outbox_rows(Storage& storage) {
   return rows;
 }
 
+void write_outbox_row(const pb::TableRow& row, WriteBatch& batch) {
+  batch.put(kOutboxRowPrefix + row.key(), row.SerializeAsString());
+}
+
 TableOutbox::TableOutbox(TwinService& twin, VoterTable& table, Storage& storage)
     : twin_(twin),
       table_(table),
@@ -47,8 +51,7 @@ void TableOutbox::add_row(const pb::TableRow& row,
     return;
   }
   WriteBatch batch;
-  batch.put(kOutboxRowPrefix + row.key(),
-            rows_.at(row.key()).SerializeAsString());
+  write_outbox_row(rows_.at(row.key()), batch);
   storage_.write(std::move(batch), std::move(on_durable));
 }
 

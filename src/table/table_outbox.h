@@ -10,6 +10,9 @@ namespace twinwarp {
 // Returns the rows that a TableOutbox has stored and not delivered.
 RowMap read_outbox_rows(Storage& storage);
 
+// Makes the disk's next TableOutbox deliver `row`.
+void write_outbox_row(const pb::TableRow& row, WriteBatch& batch);
+
 // Keeps rows on this node's disk until a quorum of the voters has them, however
 // long that takes and however often the node restarts.
 class TableOutbox {

@@ -393,6 +393,21 @@ def test_offline_backup_has_tokens_revocations_and_the_log(create_site, tmp_path
     assert 'has lost its file "tokens"' in restore_node()
 
 
+def test_restore_keeps_the_revocations_of_a_former_database(create_site, tmp_path):
+    site = create_site(1)
+    site.back_up(tmp_path)
+    site.create_python_client("admin").revoke_token("ingest")
+    site.cluster.kill_node(0)
+    data_directory = site.cluster.nodes[0]["data_dir"]
+    shutil.move(f"{data_directory}/database", f"{data_directory}/database.old")
+    run_twinwarp(
+        *("restore", "--config", site.cluster.directory / "node-config.json"),
+        *("--node=0", "--backup", tmp_path, "--label=1"),
+    )
+    site.cluster.start_node(0)
+    assert site.get_decided_status("ingest", 0) == 401
+
+
 def test_cluster_without_tokens_has_an_audit_log(cluster):
     cluster.send_until_decided("DELETE", "/v1/sources/gateway")
     output = run_twinwarp("query", "--audit", "--url", cluster.urls[3]).stdout
