@@ -7,4 +7,5 @@
   `twinwarp events` alternates between given and discovered URLs.
 - **Failed.** Doing so after two silent attempts broke `AStallOfAllNodesUsesOnlyTheChainOfStandbys`.
 - **Test.** `ReturnsToItsLoadBalancerIfNoNodeIsReachable` in `src/client/reading_writer_test.cc`.
+- **Also.** `feed` and the bridge exited at a proxy's 413. `ReadingWriter` now halves its requests, and sends the watermark with the last part (`SplitsRequestsThatAProxyRefusesAsTooLarge`).
 - **Cost.** In such a network the client keeps trying the nodes, which delays some requests by the hedge delays.

@@ -231,15 +231,26 @@ ClientRequest ReadingWriter::create_message(
 
 void ReadingWriter::send_request(Request& request,
                                  std::optional<Time> watermark) {
+  const auto rest = std::span(request.readings).subspan(request.decided_count);
+  const auto part = rest.first(std::min(rest.size(), max_request_size_));
+  const bool is_last = part.size() == rest.size();
   request.pending = client_.send_to_primary(
-      request.endpoint, create_message(request.readings, watermark),
-      [this, &request, start_time = std::chrono::steady_clock::now()](
+      request.endpoint,
+      create_message(part, is_last ? watermark : std::nullopt),
+      [this, &request, part, is_last, watermark,
+       start_time = std::chrono::steady_clock::now()](
           const absl::StatusOr<ClientResponse>& response) {
+        if (response.ok() && response->status == 413 && part.size() > 1) {
+          max_request_size_ = std::min(max_request_size_, part.size() / 2);
+          return send_request(request, watermark);
+        }
         const auto latency = std::chrono::steady_clock::now() - start_time;
         round_latency_ = latency.count();
-        status_.Update(
-            response.ok() ? handle_response(request, *response, latency.count())
-                          : response.status());
+        status_.Update(response.ok()
+                           ? handle_response(part, *response, latency.count())
+                           : response.status());
+        request.decided_count += part.size();
+        if (!is_last && status_.ok()) return send_request(request, watermark);
         if (--undecided_request_count_ == 0) finish_round();
       });
 }
@@ -264,13 +275,13 @@ void ReadingWriter::finish_round() {
   }
 }
 
-absl::Status ReadingWriter::handle_response(const Request& request,
-                                            const ClientResponse& response,
-                                            Duration latency) {
+absl::Status ReadingWriter::handle_response(
+    std::span<const OutgoingReading> readings, const ClientResponse& response,
+    Duration latency) {
   if (response.status != 422) {
     TWINWARP_RETURN_IF_ERROR(convert_to_status(response));
   }
-  WriteResult result{.readings = request.readings, .latency = latency};
+  WriteResult result{.readings = readings, .latency = latency};
   std::vector<std::size_t> unarchived_indexes;
   bool is_valid = true;
   try {
@@ -282,7 +293,7 @@ absl::Status ReadingWriter::handle_response(const Request& request,
           {std::uint64_t(refusal["index"]),
            std::string(std::string_view(refusal["code"])),
            std::string(std::string_view(refusal["message"]))});
-      is_valid &= result.refusals.back().index < request.readings.size();
+      is_valid &= result.refusals.back().index < readings.size();
       if (bool is_archived = true;
           !refusal["archived"].get(is_archived) && !is_archived) {
         unarchived_indexes.push_back(result.refusals.back().index);
@@ -292,12 +303,12 @@ absl::Status ReadingWriter::handle_response(const Request& request,
       for (const simdjson::dom::element resend : resends) {
         const std::uint64_t index = resend["index"];
         const absl::StatusOr<Time> time = parse_time_json(resend["time"]);
-        is_valid &= index < request.readings.size() && time.ok();
+        is_valid &= index < readings.size() && time.ok();
         if (!is_valid) break;
         // The response to the next attempt lists it again.
         if (std::ranges::binary_search(unarchived_indexes, index)) continue;
         NamedReading& reading =
-            result.resends.emplace_back(request.readings[index]).reading;
+            result.resends.emplace_back(readings[index]).reading;
         if (reading.value.get_type() == Value::Type::kBadQuality) {
           reading.value = reading.value.with_original_time(reading.time);
         }
@@ -311,11 +322,11 @@ absl::Status ReadingWriter::handle_response(const Request& request,
   }
   if (!is_valid ||
       result.accepted_count + result.duplicate_count + result.refusals.size() !=
-          request.readings.size()) {
+          readings.size()) {
     return absl::InternalError(fmt::format(
         "the response to POST /v1/readings does not account for all {} "
         "readings: {:.200}",
-        request.readings.size(), response.body));
+        readings.size(), response.body));
   }
   unarchived_indexes.empty()
       ? handle_result_(result)

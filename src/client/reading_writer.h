@@ -107,6 +107,8 @@ class ReadingWriter {
   struct Request {
     ClusterClient::Endpoint endpoint = 0;
     std::vector<OutgoingReading> readings;
+    // It is sent in consecutive parts of at most max_request_size_.
+    std::size_t decided_count = 0;
     std::unique_ptr<PendingRequest> pending;
   };
 
@@ -127,7 +129,7 @@ class ReadingWriter {
   ClientRequest create_message(std::span<const OutgoingReading> readings,
                                std::optional<Time> watermark) const;
   void send_request(Request& request, std::optional<Time> watermark);
-  absl::Status handle_response(const Request& request,
+  absl::Status handle_response(std::span<const OutgoingReading> readings,
                                const ClientResponse& response,
                                Duration latency);
   // Reports `result` without the readings at the sorted `unarchived_indexes`,
@@ -164,6 +166,8 @@ class ReadingWriter {
   std::unique_ptr<PendingRequest> watermark_request_;
   bool is_flush_due_ = false;
   std::vector<Request> requests_;
+  // Halved after a 413, since a proxy may have a lower limit than the nodes.
+  std::size_t max_request_size_ = kMaxRoundSize;
   std::size_t undecided_request_count_ = 0;
   ClusterClient::Endpoint last_endpoint_ = 0;
   std::vector<StatusCallback> idle_callbacks_;

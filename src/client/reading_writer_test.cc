@@ -118,6 +118,7 @@ class ReadingWriterTest : public testing::Test {
     copy_headers.emplace_back(request["Twinwarp-Copy"]);
     const int status = choose_status(node);
     if (status == 0) return std::nullopt;
+    if (request.body().size() > max_body_bytes) return ClientResponse{413};
     if (status != 200) return ClientResponse{status, "", retry_after};
     EXPECT_EQ(request["Twinwarp-Source"], "test");
     const json body = json::parse(request.body());
@@ -166,6 +167,7 @@ class ReadingWriterTest : public testing::Test {
   json placement = {
       {"epoch", 2}, {"lp_primaries", {0, 1}}, {"lp_standbys", {1, 0}}};
   Duration retry_after = 0;
+  std::size_t max_body_bytes = 16 << 20;
   std::vector<std::string> copy_headers;
   Time min_answered_watermark = kMinTime;
   std::mt19937 random{1};
@@ -443,6 +445,17 @@ TEST(LateReadingTest, IsSentUntilItIsArchivedAndReportedOnce) {
   EXPECT_THAT(refused_times, testing::ElementsAre(2, 1));
   ASSERT_EQ(bodies.size(), 3);
   EXPECT_EQ(bodies[1]["watermark"], 20);
+}
+
+TEST_F(ReadingWriterTest, SplitsRequestsThatAProxyRefusesAsTooLarge) {
+  choose_status = [](int /*node*/) { return 200; };
+  max_body_bytes = 10'000;
+
+  EXPECT_TRUE(write_readings(2000).ok());
+
+  EXPECT_EQ(decided_count, 2000);
+  EXPECT_THAT(undelivered_times, testing::IsEmpty());
+  EXPECT_EQ(watermark, 2000);
 }
 
 TEST_F(ReadingWriterTest, PermanentErrorStopsTheWriter) {

@@ -35,7 +35,8 @@ def run_nginx(directory, upstream_url):
     (directory / "nginx.conf").write_text(
         f"daemon off; master_process off; pid {directory}/pid; events {{}} "
         f"http {{ access_log off; {temporary_paths} server {{ "
-        f"listen 127.0.0.1:{port}; location / {{ proxy_pass {upstream_url}; }} }} }}"
+        f"listen 127.0.0.1:{port} sndbuf=64k; "
+        f"location / {{ proxy_pass {upstream_url}; }} }} }}"
     )
     command = ["/usr/sbin/nginx", "-e", "stderr", "-c", directory / "nginx.conf"]
     with subprocess.Popen(command) as process:
