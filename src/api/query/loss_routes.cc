@@ -18,6 +18,7 @@ namespace {
 using plant::LossStatus;
 
 // From the start of the window, a Time, to an array of LossStatus.
+constexpr ModelVersion kFirstSideLinkModelVersion = 6;
 constexpr char kLossFunction[] = "loss_statuses";
 constexpr Duration kDefaultLossLength = 8 * kHour;
 constexpr Duration kMaxLossLength = plant::kWeek;
@@ -114,6 +115,9 @@ class LossReader : public std::enable_shared_from_this<LossReader> {
         std::min({request_.interval.to, window_.begin + window_length_,
                   get_version_end_time(
                       genesis, find_version(genesis, window_.begin + 1))});
+    follows_side_links_ =
+        get_model_version(genesis, find_version(genesis, window_.end)) >=
+        kFirstSideLinkModelVersion;
     load_plant_version(context_, window_.end,
                        responder_.on_result<SharedPlantVersion>(std::bind_front(
                            &LossReader::query_window, shared_from_this())));
@@ -151,7 +155,7 @@ class LossReader : public std::enable_shared_from_this<LossReader> {
         std::ssize(statuses) -
         std::ranges::count(statuses, window_.begin, &LossStatus::time);
     attributor_.add_window(version_->get_definition(), window_,
-                           std::move(statuses));
+                           std::move(statuses), follows_side_links_);
     return count;
   }
 
@@ -227,6 +231,7 @@ class LossReader : public std::enable_shared_from_this<LossReader> {
   plant::LossAttributor attributor_;
   plant::Interval window_;
   SharedPlantVersion version_;
+  bool follows_side_links_ = true;
   Duration window_length_ = kMinute;
   // For each nanosecond.
   double max_change_rate_ = 0;

@@ -84,10 +84,12 @@ LossStatus derive_loss_status(const PlantDefinition& plant, ObjectIndex index,
 }
 
 void LossAttributor::add_window(const PlantDefinition& plant, Interval window,
-                                std::vector<LossStatus> statuses) {
+                                std::vector<LossStatus> statuses,
+                                bool follows_side_links) {
   const std::size_t object_count = plant.objects.size();
   plant_ = &plant;
   window_ = window;
+  follows_side_links_ = follows_side_links;
   losses_.resize(object_count);
   for (std::vector<Signal>& signals : signals_) signals.resize(object_count);
   std::ranges::stable_sort(statuses, {}, [](const LossStatus& status) {
@@ -117,28 +119,37 @@ void LossAttributor::visit_causes(ObjectIndex index, Wait wait,
                                   ObjectIndex target, Interval interval,
                                   Visitor visit) const {
   const ObjectDefinition& object = plant_->objects[index];
-  if (target != kNoObject && target == object.pool)
-    return visit(interval, Cause{target, Cause::kRunning});
   const Duration delay = wait == kStarving ? get_gap_delay(object) : 0;
   for (Time time = interval.begin; time < interval.end;) {
     Cause cause;
     Time end_time = interval.end;
+    const auto read_signal = [&](const Signal& signal, Duration signal_delay) {
+      // The signal of a link that closes a loop is not known yet.
+      if (signal.end_time != window_.end) return Cause();
+      const auto next = std::ranges::upper_bound(
+          signal.pieces.begin() + 1, signal.pieces.end(), time - signal_delay,
+          {}, &Piece::begin_time);
+      if (next != signal.pieces.end())
+        end_time = std::min(end_time, next->begin_time + signal_delay);
+      return next[-1].cause;
+    };
+    if (target != kNoObject && target == object.pool) {
+      if (follows_side_links_)
+        cause = read_signal(signals_[kBlocking][target], 0);
+      if (cause.rank == Cause::kNone) cause = {target, Cause::kRunning};
+    }
     for (const Link& link :
          wait == kStarving ? object.inputs : object.outputs) {
-      const Signal& signal = signals_[wait][link.peer];
-      // The signal of a link that closes a loop is not known yet.
-      if (signal.end_time != window_.end ||
-          (target != kNoObject
-               ? link.peer != target
-               : wait == kStarving &&
-                     link.credit_mode == CreditMode::kComponent))
+      const bool is_component = link.credit_mode == CreditMode::kComponent;
+      if (target != kNoObject ? link.peer != target
+                              : wait == kStarving && is_component)
         continue;
-      const auto next = std::ranges::upper_bound(
-          signal.pieces.begin() + 1, signal.pieces.end(), time - delay, {},
-          &Piece::begin_time);
-      if (next != signal.pieces.end())
-        end_time = std::min(end_time, next->begin_time + delay);
-      if (next[-1].cause.rank > cause.rank) cause = next[-1].cause;
+      Cause peer_cause = read_signal(signals_[wait][link.peer], delay);
+      // An assembly takes no component while it lacks a body.
+      if (follows_side_links_ && wait == kBlocking && is_component &&
+          peer_cause.rank == Cause::kNone)
+        peer_cause = read_signal(signals_[kStarving][link.peer], 0);
+      if (peer_cause.rank > cause.rank) cause = peer_cause;
     }
     visit(Interval{time, end_time}, cause);
     time = end_time;

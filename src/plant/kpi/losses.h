@@ -48,9 +48,12 @@ class LossAttributor {
       : area_(area), station_(station) {}
 
   // Windows are consecutive, and within one revision. `statuses` has those at
-  // window.begin that differ from the default, and then each change.
+  // window.begin that differ from the default, and then each change. Without
+  // `follows_side_links`, as in model version 5, a pool is always running, and
+  // an assembly without a body is no cause for its feeders.
   void add_window(const PlantDefinition& plant, Interval window,
-                  std::vector<LossStatus> statuses);
+                  std::vector<LossStatus> statuses,
+                  bool follows_side_links = true);
 
   // By object.
   const std::vector<Loss>& get_losses() const { return losses_; }
@@ -93,6 +96,7 @@ class LossAttributor {
   // These are valid within add_window. The statuses are by object.
   const PlantDefinition* plant_ = nullptr;
   Interval window_;
+  bool follows_side_links_ = true;
   std::vector<std::span<const LossStatus>> statuses_;
 };
 

@@ -26,6 +26,12 @@ class LossRecording {
   // Returns the seconds that `cause` makes `station` wait, or all stations.
   Duration get_charged_seconds(std::string_view cause, std::string_view station,
                                Duration window_length = kDay) const {
+    const Loss loss = get_loss(cause, station, window_length);
+    return (loss.starved_time + loss.blocked_time) / kSecond;
+  }
+
+  Loss get_loss(std::string_view cause, std::string_view station,
+                Duration window_length = kDay) const {
     const PlantDefinition& plant = plant_.get_definition();
     LossAttributor attributor(std::nullopt, plant.find_object(station));
     for (Time begin = 0; begin < length_; begin += window_length) {
@@ -37,8 +43,7 @@ class LossRecording {
       }
       attributor.add_window(plant, {begin, end}, std::move(statuses));
     }
-    const Loss& loss = attributor.get_losses().at(*plant.find_object(cause));
-    return (loss.starved_time + loss.blocked_time) / kSecond;
+    return attributor.get_losses().at(*plant.find_object(cause));
   }
 
  private:
@@ -107,6 +112,36 @@ TEST(LossesTest, MissingComponentIsChargedOnBothSidesOfTheAssembly) {
       kStopOfC, kHour);
   for (const char* const station : {"a", "join", "e"})
     EXPECT_NEAR(line.get_charged_seconds("c", station), 600, 60) << station;
+}
+
+TEST(LossesTest, StopOfTheBodyLineIsChargedAtTheFeeder) {
+  const LossRecording line(
+      format_plant_file(
+          R"({"name":"in","type":"source","next":["c"]},
+             {"name":"doors","type":"source","next":["feeder"]},
+             {"name":"join","type":"assembly","cycle_time":"60s",
+              "components":["feeder"],"next":["out"]},)" +
+          format_station("c", R"("join")") +
+          format_station("feeder", R"("join")", R"("cycle_time":"10s")") +
+          R"({"name":"out","type":"sink"})"),
+      kStopOfC, kHour);
+  EXPECT_NEAR(line.get_charged_seconds("c", "feeder"), 600, 60);
+  EXPECT_EQ(line.get_charged_seconds("feeder", "feeder"), 0);
+}
+
+TEST(LossesTest, StoppedPoolIsNotSlow) {
+  const LossRecording line(
+      format_plant_file(
+          R"({"name":"in","type":"source","next":["load"]},
+             {"name":"c","type":"carrier_pool","count":5},)" +
+          format_station("load", R"("unload")",
+                         R"("cycle_time":"60s","load_carrier":"c")") +
+          format_station("unload", R"("out")",
+                         R"("cycle_time":"60s","unload_carrier":true)") +
+          R"({"name":"out","type":"sink"})"),
+      kStopOfC, kHour);
+  EXPECT_NEAR(line.get_charged_seconds("c", "load"), 600, 60);
+  EXPECT_EQ(line.get_loss("c", "load").slow_time, 0);
 }
 
 // Runs `plant` through `end_time`, and returns the statuses at the start and
