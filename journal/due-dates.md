@@ -13,7 +13,7 @@ A planner asks which orders will be late. Only the chosen options were built.
 | | At the fork, a source with due times asks its exits to log | Chosen. It is an event, so every engine treats it alike. |
 
 A started order is open if the directory, which a forecast leaves unchanged, has its body. Ahead of the first reader, the body is the part that started the order. If that
-part never leaves, the next serial number that does stands for it, as for a watched body. That is too early if the part is only overtaken, and still in the plant when the run ends.
+part never leaves, the next serial number that does stands for it, as for a watched body. That was too early if the part is only overtaken; see [the bug](bugs/due_orders_follow_wrong_bodies.md).
 
 Each run stores 32 bytes for each order. 100,000 planned orders in 3,200 runs would be 10 GB, so a result keeps those that are due first.
 

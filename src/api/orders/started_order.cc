@@ -1,27 +1,19 @@
 #include "api/orders/started_order.h"
 
-#include <limits>
+#include "plant/orders/provisional_range.h"
 
 namespace twinwarp {
 
 std::optional<ProvisionalIdRange> find_provisional_id_range(
     std::span<const SourceOrder> orders, const SourceOrder& started) {
-  if (!started.order.has_serial_number || started.order.is_sighted)
-    return std::nullopt;
-  const std::uint64_t serial_number = started.order.serial_number;
-  std::optional<std::uint64_t> last_sighted;
-  for (const auto& [source, order, due_time] : orders) {
-    if (source == started.source && order.has_serial_number && order.is_sighted)
-      last_sighted = std::max(last_sighted.value_or(0),
-                              std::uint64_t{order.serial_number});
+  plant::ProvisionalRangeFinder finder;
+  for (const SourceOrder& entry : orders) {
+    if (entry.source == started.source) finder.add_order(entry.order);
   }
-  // Readers have not reached this order, so its body is still ahead of them,
-  // even if the twin has scrapped its part or given it an earlier body's ID.
-  const bool allows_later_part = last_sighted && *last_sighted < serial_number;
-  return ProvisionalIdRange{started.source, serial_number,
-                            allows_later_part
-                                ? std::numeric_limits<std::uint64_t>::max()
-                                : serial_number};
+  const auto max_serial_number = finder.find_max_serial_number(started.order);
+  if (!max_serial_number) return std::nullopt;
+  return ProvisionalIdRange{started.source, started.order.serial_number,
+                            *max_serial_number};
 }
 
 std::optional<plant::PartId> find_provisional_id(

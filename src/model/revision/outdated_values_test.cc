@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "model/revision/edited_plant.h"
+#include "plant/orders/due_orders.h"
 
 namespace twinwarp::plant {
 namespace {
@@ -85,6 +86,28 @@ TEST(OutdatedValuesTest, RobotThatIsAddedDuringAStopCountsNoRepair) {
   };
   EXPECT_EQ(estimate_repair_time(false), "5m");
   EXPECT_EQ(estimate_repair_time(true), "5m");
+}
+
+TEST(OutdatedValuesTest, RemovedSourceHasNoDueOrders) {
+  EditedPlant line(format_plant_file(
+      R"({"name":"in","type":"source","interval":"1h","next":"out"},
+         {"name":"out","type":"sink"})"));
+  line.apply_changes(
+      R"([{"orders":[{"id":"V1","sequence":1,"due":"2099-01-01"}]}])");
+  const auto count_due_orders = [&] {
+    const Snapshot end =
+        simulate_plant({line.plant, 1, Mode::kForecast}, line.snapshot,
+                       create_fork_readings(*line.plant, line.snapshot, true),
+                       line.snapshot.time + kMinute)
+            .snapshot;
+    return resolve_due_orders(
+               collect_due_evidence(*line.plant, end, line.snapshot.time))
+        .size();
+  };
+  EXPECT_EQ(count_due_orders(), 1);
+  line.get_entry("in")["name"] = "new-in";
+  line.apply_file();
+  EXPECT_EQ(count_due_orders(), 0);
 }
 
 }  // namespace

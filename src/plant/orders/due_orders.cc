@@ -6,6 +6,8 @@
 #include "base/record_codec.h"
 #include "plant/definition/flow_graph.h"
 #include "plant/orders/orders.h"
+#include "plant/orders/provisional_range.h"
+#include "plant/state/held_parts.h"
 #include "plant/tracking/tracking_records.h"
 
 namespace twinwarp::plant {
@@ -25,12 +27,15 @@ struct DueEvidence {
     kPlannedOrder,
     // Likewise, but it had started.
     kStartedOrder,
-    // Likewise, and its body is ahead of the readers, with the ID `body`.
+    // Likewise, and no reader has sighted its body, which started as `body`.
     kUnreadOrder,
     // The body was in the plant at the fork, or had left it.
     kPresentBody,
     kCompletedBody,
     kExit,
+    // Parts with consecutive generated IDs, from `body` on, that are in the
+    // plant at the end.
+    kRemainingParts,
   };
 
   Kind kind = kExit;
@@ -38,6 +43,8 @@ struct DueEvidence {
   // The due time, or that of an ExitLogRecord.
   Time time = 0;
   PartId body;
+  // Of the generated IDs from `body` on.
+  std::uint64_t max_serial_number = 0;
 };
 
 std::pair<std::uint64_t, std::uint64_t> get_id_key(const PartId& id) {
@@ -46,19 +53,15 @@ std::pair<std::uint64_t, std::uint64_t> get_id_key(const PartId& id) {
 
 void append_order_evidence(ObjectIndex source, const StateView& state,
                            Time fork_time, std::string& evidence) {
-  // The readers have not reached this serial number.
-  std::uint64_t first_unread = 0;
-  visit_orders(state, [&](const Order& order) {
-    if (order.has_serial_number && order.is_sighted)
-      first_unread =
-          std::max<std::uint64_t>(first_unread, order.serial_number + 1ULL);
-  });
+  ProvisionalRangeFinder finder;
+  visit_orders(state, [&](const Order& order) { finder.add_order(order); });
   visit_orders_with_due_times(state, [&](const Order& order, Time due_time) {
     if (due_time == 0 || order.status == OrderStatus::kRejected) return;
     DueEvidence entry = {DueEvidence::kStartedOrder, order.id, due_time};
     if (order.status != OrderStatus::kStarted || order.end_time > fork_time) {
       entry.kind = DueEvidence::kPlannedOrder;
-    } else if (order.has_serial_number && order.serial_number >= first_unread) {
+    } else if (const auto max = finder.find_max_serial_number(order)) {
+      entry.max_serial_number = *max;
       entry.kind = DueEvidence::kUnreadOrder;
       entry.body = PartId::generate_id(source, order.serial_number);
     }
@@ -79,11 +82,56 @@ void append_home_evidence(const StateView& state, std::string& evidence) {
   });
 }
 
+// Tells a provisional part that is delayed from one that had left at the fork.
+void append_remaining_parts(const PlantDefinition& plant,
+                            const Snapshot& snapshot, std::string& evidence) {
+  std::vector<PartId> ids;
+  visit_parts(snapshot, [&](ObjectIndex, const Slot& slot, Holding) {
+    const PartId& id = slot.part.id;
+    if (!id.is_generated() || id.get_origin() >= plant.objects.size()) return;
+    const ObjectDefinition& origin = plant.objects[id.get_origin()];
+    if (origin.type == ObjectType::kSource && !origin.is_feeder)
+      ids.push_back(id);
+  });
+  std::ranges::sort(ids, {}, get_id_key);
+  for (auto id = ids.begin(); id != ids.end();) {
+    DueEvidence range = {.kind = DueEvidence::kRemainingParts, .body = *id};
+    for (std::uint64_t next = id->low;
+         id != ids.end() && id->high == range.body.high && id->low <= next;
+         ++id) {
+      range.max_serial_number = id->low;
+      next = id->low + 1;
+    }
+    append_record(evidence, range);
+  }
+}
+
+// The parts that leave during a run or remain at its end, by the last ID of
+// each range.
+using IdKey = std::pair<std::uint64_t, std::uint64_t>;
+struct PartRange {
+  std::uint64_t min_serial_number = 0;
+  Time departure_time = DueOrder::kNotDeparted;
+};
+
+// Returns the departure of the first part that may be the body of `order`, or
+// nothing if it had left at the fork.
+std::optional<Time> find_provisional_departure(
+    const std::map<IdKey, PartRange>& parts, const DueEvidence& order) {
+  const auto first = parts.lower_bound(get_id_key(order.body));
+  if (first == parts.end() || first->first.first != order.body.high ||
+      first->second.min_serial_number > order.max_serial_number) {
+    return std::nullopt;
+  }
+  return first->second.departure_time;
+}
+
 }  // namespace
 
 void apply_due_change(Step& step, const DueChange& change) {
   if (!has_orders(step.get_view()) || step.get_object().is_feeder) return;
   OrderTable(step).set_due_time(change.id, change.due_time);
+  if (change.due_time == 0) repeat_due_removal(step, change.id);
   if (!step.is_live()) request_exit_logs(step);
 }
 
@@ -118,15 +166,20 @@ bool has_due_times(const Snapshot& fork) {
   });
 }
 
-std::string collect_due_evidence(const Snapshot& snapshot, Time fork_time) {
+std::string collect_due_evidence(const PlantDefinition& plant,
+                                 const Snapshot& snapshot, Time fork_time) {
   std::string evidence;
+  if (plant.has_body_id_sensors)
+    append_remaining_parts(plant, snapshot, evidence);
   for (const ObjectState& object : snapshot.objects) {
     const StateView state(object.bytes);
     if (state.search_records<OrderSourceRecord>(
             [](auto, const auto&) { return true; }) != nullptr)
       append_home_evidence(state, evidence);
     if (!state.get_core().has_tracking_flag(kLogsExits)) continue;
-    if (has_orders(state))
+    // A removed source keeps its table.
+    if (has_orders(state) &&
+        plant.objects[object.object].type == ObjectType::kSource)
       append_order_evidence(object.object, state, fork_time, evidence);
     state.visit_records<ExitLogRecord>([&](auto, const ExitLogRecord& record) {
       append_record(evidence, DueEvidence{DueEvidence::kExit, record.id,
@@ -137,15 +190,16 @@ std::string collect_due_evidence(const Snapshot& snapshot, Time fork_time) {
 }
 
 std::vector<DueOrder> resolve_due_orders(std::string_view evidence) {
-  using Key = std::pair<std::uint64_t, std::uint64_t>;
   const auto entries = decode_array<DueEvidence>(evidence);
-  std::map<Key, Time> exit_times;
-  std::map<Key, bool> presences;
+  std::map<IdKey, PartRange> parts;
+  std::map<IdKey, bool> presences;
   for (const DueEvidence& entry : entries) {
     if (entry.kind == DueEvidence::kExit) {
-      Time& time =
-          exit_times.emplace(get_id_key(entry.id), entry.time).first->second;
-      time = std::min(time, entry.time);
+      PartRange& part = parts[get_id_key(entry.id)];
+      part = {entry.id.low, std::min(part.departure_time, entry.time)};
+    } else if (entry.kind == DueEvidence::kRemainingParts) {
+      parts.try_emplace({entry.body.high, entry.max_serial_number},
+                        PartRange{entry.body.low});
     } else if (entry.kind >= DueEvidence::kPresentBody) {
       presences[get_id_key(entry.id)] |=
           entry.kind == DueEvidence::kPresentBody;
@@ -155,20 +209,19 @@ std::vector<DueOrder> resolve_due_orders(std::string_view evidence) {
   for (const DueEvidence& entry : entries) {
     if (entry.kind > DueEvidence::kUnreadOrder) continue;
     const auto presence = presences.find(get_id_key(entry.id));
-    if (presence != presences.end() ? !presence->second
-                                    : entry.kind == DueEvidence::kStartedOrder)
-      continue;
-    auto exit = exit_times.find(get_id_key(entry.id));
-    if (entry.kind == DueEvidence::kUnreadOrder &&
-        presence == presences.end()) {
-      // If the twin has scrapped or renamed that part, the next stands for it.
-      exit = exit_times.lower_bound(get_id_key(entry.body));
-      if (exit != exit_times.end() && exit->first.first != entry.body.high)
-        exit = exit_times.end();
+    std::optional<Time> departure_time;
+    if (presence != presences.end()
+            ? presence->second
+            : entry.kind == DueEvidence::kPlannedOrder) {
+      const auto part = parts.find(get_id_key(entry.id));
+      departure_time = part != parts.end() ? part->second.departure_time
+                                           : DueOrder::kNotDeparted;
+    } else if (presence == presences.end() &&
+               entry.kind == DueEvidence::kUnreadOrder) {
+      departure_time = find_provisional_departure(parts, entry);
     }
-    orders.push_back(
-        {entry.id, entry.time,
-         exit == exit_times.end() ? DueOrder::kNotDeparted : exit->second});
+    if (departure_time)
+      orders.push_back({entry.id, entry.time, *departure_time});
   }
   std::ranges::sort(orders, {}, [](const DueOrder& order) {
     return std::pair(order.due_time, get_id_key(order.id));

@@ -41,8 +41,9 @@ struct DueOrder {
 };
 
 // Encodes what the objects of `snapshot`, which ends a forecast from
-// `fork_time`, know of those orders. Empty in a plant without orders.
-std::string collect_due_evidence(const Snapshot& snapshot, Time fork_time);
+// `fork_time`, know of those orders.
+std::string collect_due_evidence(const PlantDefinition& plant,
+                                 const Snapshot& snapshot, Time fork_time);
 // Takes the concatenated evidence of all objects. Returns the orders whose
 // bodies had not left at the fork, sorted by due time.
 std::vector<DueOrder> resolve_due_orders(std::string_view evidence);

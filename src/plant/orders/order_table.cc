@@ -140,6 +140,10 @@ void OrderTable::set_due_time(const PartId& id, Time due_time) {
   assign_due_time(find_index(id), due_time);
 }
 
+Time OrderTable::find_due_time(const PartId& id) const {
+  return find_order(id) ? get_due_time(find_index(id)) : 0;
+}
+
 Time OrderTable::get_due_time(std::uint32_t index) const {
   return header_->has_due_times ? get_due_element(*header_, index).time : 0;
 }

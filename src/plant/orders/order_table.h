@@ -47,6 +47,8 @@ class OrderTable {
   std::size_t count_ended_orders() const;
 
   std::optional<Order> find_order(const PartId& id) const;
+  // Returns 0 without such an order, or without its due time.
+  Time find_due_time(const PartId& id) const;
   std::optional<Order> find_first_planned_order() const;
   std::optional<Order> find_oldest_ended_order() const;
   std::vector<Order> list_planned_orders_before(std::uint32_t sequence) const;

@@ -31,7 +31,10 @@ enum OrderMessageStep : std::uint16_t {
   // The reply to `number` if the order stays with the sender.
   kOrderRejected,
   // The reply otherwise, with the attributes that the order had at the sender.
+  // `number` is then its due time in seconds.
   kOrderReleased,
+  // To the source itself, after any kOrderReleased of the previous instant.
+  kOrderDueRemoved,
 };
 
 // With readers, only a reading can give a part a real ID. A component has its
@@ -164,17 +167,18 @@ void notify_order_sources(Step& step, ObjectIndex excluded,
 // An ID has one source: the one that has started it, or else the last to get
 // its order. Within one instant, that is the one with the lowest index.
 void resolve_order_conflict(Step& step, const Order& order, Message message) {
+  const ObjectIndex new_source = message.number;
   if (order.status == OrderStatus::kStarted ||
-      (order.end_time == step.get_time() &&
-       step.get_index() < message.number)) {
+      (order.end_time == step.get_time() && step.get_index() < new_source)) {
     message.link = kOrderRejected;
   } else {
+    message.number = OrderTable(step).find_due_time(order.id) / kSecond;
     OrderTable(step).erase_order(order.id);
     message.link = kOrderReleased;
     message.part.variant = order.variant;
     message.part.color = order.color;
   }
-  step.send_message(message.number, 0, message);
+  step.send_message(new_source, 0, message);
 }
 
 void answer_order_query(Step& step, ObjectIndex source, Message message) {
@@ -227,6 +231,15 @@ void apply_order_change(Step& step, const OrderChange& change) {
     OrderTable(step).erase_order(change.id);
   }
   update_source_part(step);
+}
+
+void repeat_due_removal(Step& step, const PartId& id) {
+  const auto order = OrderTable(step).find_order(id);
+  if (!order || order->end_time != step.get_time()) return;
+  step.send_message(step.get_index(), 1,
+                    {.kind = MessageKind::kOrder,
+                     .link = kOrderDueRemoved,
+                     .part = {.id = id}});
 }
 
 void update_source_part(Step& step) {
@@ -320,6 +333,10 @@ void handle_order_message(Step& step, ObjectIndex sender, Message message) {
     copy_attributes(message.part, change);
     copy_attributes(*order, change);
     upsert_order(step, change);
+    if (message.number != 0 && OrderTable(step).find_due_time(order->id) == 0)
+      apply_due_change(step, {order->id, message.number * kSecond});
+  } else if (message.link == kOrderDueRemoved) {
+    OrderTable(step).set_due_time(order->id, 0);
   } else {
     mark_order_started(step, *order, step.get_plant().has_body_id_sensors);
   }

@@ -16,6 +16,9 @@ inline constexpr std::size_t kMaxPlannedOrderCount = 100000;
 inline constexpr std::size_t kMaxEndedOrderCount = 5000;
 
 void apply_order_change(Step& step, const OrderChange& change);
+// Called when a request removes the due time of `id`. If it also moves the
+// order here, the former source has yet to hand that time over.
+void repeat_due_removal(Step& step, const PartId& id);
 
 inline bool has_orders(const StateView& state) {
   return state.get_core().has_tracking_flag(kHasOrders);

@@ -219,7 +219,8 @@ void KpiRecorder::record_final_state(const Snapshot& snapshot) {
     entry.set_key(key);
     entry.set_time(time);
   }
-  result_.set_due_evidence(plant::collect_due_evidence(snapshot, fork_time_));
+  result_.set_due_evidence(
+      plant::collect_due_evidence(*definition_, snapshot, fork_time_));
   for (const plant::Wait& wait : plant::list_waits(*definition_, snapshot)) {
     append_record(*result_.mutable_waits(), wait);
   }
