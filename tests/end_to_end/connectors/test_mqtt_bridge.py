@@ -127,12 +127,12 @@ def test_repeats_a_late_state_and_reports_a_dead_device(cluster, broker, peer):
 
 
 def test_restart_reads_a_retained_will_with_qos_0(cluster, broker, peer):
-    with run_bridge(cluster, broker, "--will-topic", "plant/+/status") as bridge:
+    with run_bridge(cluster, broker, "--will-topic", "plant/status") as bridge:
         t = get_future_time()
-        peer.publish("plant/cell/seal.flow", {"time": t, "value": 1})
+        peer.publish("plant/seal.flow", {"time": t, "value": 1})
         assert_stored_once(cluster, [("seal.flow", t, 1)])
         bridge.stop()
-        peer.publish("plant/cell/status", b"offline", qos=0, retain=True)
+        peer.publish("plant/status", b"offline", qos=0, retain=True)
         # The broker has then handled the will.
         peer.publish("other", 1)
         bridge.start()
