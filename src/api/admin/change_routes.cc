@@ -86,8 +86,11 @@ void submit_changes_at(ApiContext& context, const RecentChanges& recent,
                       format_time(reading.time), revision)));
     }
   }
-  recent->record_changes(changes.readings,
-                         context.service.get_statistics().commit_point);
+  const Time commit_point = context.service.get_statistics().commit_point;
+  status = context.pending_changes->get_census_limit().admit_changes(
+      changes.readings, changes.plant->objects.size(), commit_point);
+  if (!status.ok()) return responder.send_error(status);
+  recent->record_changes(changes.readings, commit_point);
   if (change.announcement) change.announcement->clear();
   context.admission.submit_request(
       std::move(changes),

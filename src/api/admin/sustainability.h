@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "api/admin/census_limit.h"
 #include "api/api_context.h"
 #include "kernel/reading.h"
 #include "plant/definition/event_rate.h"
@@ -30,11 +31,13 @@ class PendingChanges {
   // `stored_changes` are in this node's tails. The node that they came through
   // may have failed.
   std::string encode_changes(std::vector<Reading> stored_changes) const;
+  CensusLimit& get_census_limit() { return census_limit_; }
 
  private:
   std::vector<Reading> recorded_changes_;
   std::vector<Announcement::weak_type> announcements_;
   Quota edits_{SIZE_MAX};
+  CensusLimit census_limit_;
 };
 
 void register_parameter_functions(
