@@ -337,6 +337,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   }
 
   void request_chunk() {
+    // A follower would keep that of its first chunk for hours.
+    reservation_.reset();
     chunk_source_(
         [self = shared_from_this()](absl::StatusOr<std::string> chunk) {
           if (chunk.ok() && chunk->empty()) return self->end_chunks();

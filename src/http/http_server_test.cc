@@ -65,6 +65,14 @@ class HttpServerTest : public testing::Test, public RequestDispatcher {
       response.chunk_source = [this](Callback<std::string> done) {
         pending_chunk_ = std::move(done);
       };
+    } else if (request.path == "/reserved") {
+      response.body.assign(1 << 20, ' ');
+      response.chunk_source =
+          [this, is_first = true](const Callback<std::string>& done) mutable {
+            done(std::exchange(is_first, false)
+                     ? std::to_string(server_.get_body_bytes())
+                     : "");
+          };
     } else if (request.path == "/proxied") {
       response = {.content_type = "text/plain; end-marker=true", .body = "a{"};
     } else if (request.path == "/cancelled") {
@@ -139,6 +147,13 @@ TEST_F(HttpServerTest, RefusesOversizedHeaderAndMalformedRequest) {
                             std::string(2 * kMaxHeaderBytes, 'x') + "\r\n\r\n"),
               StartsWith("HTTP/1.1 431"));
   EXPECT_THAT(exchange_text("hello\r\n\r\n"), StartsWith("HTTP/1.1 400"));
+}
+
+TEST_F(HttpServerTest, StreamReleasesTheQuotaOfItsFirstChunk) {
+  const std::string body =
+      create_client().send_request("GET", "/reserved")->body;
+
+  EXPECT_EQ(body.substr(1 << 20), "0");
 }
 
 TEST_F(HttpServerTest, OmitsTheBodyForHead) {
