@@ -7,6 +7,7 @@
 #include "absl/strings/ascii.h"
 #include "api/admin/cluster_monitor.h"
 #include "api/admin/settings_json.h"
+#include "api/admin/shared_response.h"
 #include "api/node_calls.h"
 #include "api/routes.h"
 #include "cluster/version_history.h"
@@ -230,19 +231,47 @@ void send_status(ApiContext& context, const Responder& responder,
       });
 }
 
-absl::Status get_status(ApiContext& context,
-                        const std::shared_ptr<ReachabilityProbe>& probe,
-                        HttpRequest& /*request*/, const Responder& responder) {
-  context.service.get_status(responder.on_result<pb::ClusterStatus>(
-      [&context, probe, responder](pb::ClusterStatus status) {
-        if (status.healthy()) {
-          return send_status(context, responder, std::move(status), {});
-        }
-        probe->find_unreachable_nodes(std::bind_front(
-            send_status, std::ref(context), responder, std::move(status)));
-      }));
-  return absl::OkStatus();
+// The coordinator lists all sources and LPs for each node that is polled.
+Duration compute_status_interval(const pb::ClusterStatus& status) {
+  constexpr Duration kIntervalPerEntryAndNode = 8 * kMicrosecond;
+  constexpr Duration kMaxStatusInterval = 250 * kMillisecond;
+  const pb::Configuration& configuration = status.configuration();
+  return std::min(kIntervalPerEntryAndNode * configuration.members_size() *
+                      (status.sources_size() + configuration.lps_size()),
+                  kMaxStatusInterval);
 }
+
+class StatusHandler {
+ public:
+  explicit StatusHandler(ApiContext& context)
+      : context_(context),
+        probe_(std::make_shared<ReachabilityProbe>(context.service,
+                                                   context.clock)),
+        response_(context.clock, context.workers,
+                  std::bind_front(&StatusHandler::get_status, this)) {}
+
+  absl::Status handle_request(HttpRequest& /*request*/,
+                              const Responder& responder) {
+    response_.add_request(responder);
+    return absl::OkStatus();
+  }
+
+ private:
+  void get_status(const Responder& responder) {
+    context_.service.get_status(responder.on_result<pb::ClusterStatus>(
+        [this, responder](pb::ClusterStatus status) {
+          response_.set_interval(compute_status_interval(status));
+          if (status.healthy())
+            return send_status(context_, responder, std::move(status), {});
+          probe_->find_unreachable_nodes(std::bind_front(
+              send_status, std::ref(context_), responder, std::move(status)));
+        }));
+  }
+
+  ApiContext& context_;
+  const std::shared_ptr<ReachabilityProbe> probe_;
+  SharedResponse response_;
+};
 
 absl::Status get_commit(ApiContext& context, HttpRequest& /*request*/,
                         const Responder& responder) {
@@ -296,14 +325,13 @@ void add_status_routes(ApiContext& context) {
   const auto monitor = std::make_shared<ClusterMonitor>(context);
   context.metric_sources.emplace_back(
       std::bind_front(&ClusterMonitor::write_metrics, monitor));
-  const auto probe =
-      std::make_shared<ReachabilityProbe>(context.service, context.clock);
   context.router.add_route(
       {.method = "GET",
        .pattern = "/v1/status",
        .role = Role::kAny,
        .confirmation = Confirmation::kNone,
-       .handler = std::bind_front(get_status, std::ref(context), probe)});
+       .handler = std::bind_front(&StatusHandler::handle_request,
+                                  std::make_shared<StatusHandler>(context))});
   context.router.add_route({.method = "GET",
                             .pattern = "/v1/commit",
                             .role = Role::kAny,
