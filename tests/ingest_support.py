@@ -8,6 +8,8 @@ from local_cluster import LocalCluster, parse_time
 
 MILLISECOND = 10**6
 SECOND = 10**9
+# The lowest sequence of the readings that record the end of a source's hold.
+MIN_OUTAGE_SEQUENCE = 2**32 - 2
 
 INGEST_PLANT = {
     "format": 1,
@@ -37,13 +39,17 @@ def get_future_time(delay: int = 2 * SECOND) -> int:
 def export_readings(
     cluster: LocalCluster, first_time: int, last_time: int, node: int = 0
 ) -> list[tuple[str, int, Any]]:
-    """Returns (sensor, time, value) of each reading in the closed interval."""
+    """Returns (sensor, time, value) of each reading in the closed interval.
+
+    Omits the readings that record the end of a hold.
+    """
     cluster.wait_for_commit(last_time, node)
     response = cluster.send_until_decided(
         "GET", f"/v1/readings?from={first_time - 1}&to={last_time}", node=node
     )
     assert response.status == 200, response.body
-    entries = map(json.loads, response.body.splitlines())
+    lines = map(json.loads, response.body.splitlines())
+    entries = (line for line in lines if line["sequence"] < MIN_OUTAGE_SEQUENCE)
     return [(e["sensor"], parse_time(e["time"]), e["value"]) for e in entries]
 
 

@@ -384,8 +384,10 @@ void PrimaryAdmission::handle_wave(const pb::Directive::Wave& wave) {
 void PrimaryAdmission::log_outages(const pb::Directive::Wave& wave) {
   if (wave.lost_sources().empty() || !writer_.get_status().ok()) return;
   std::map<std::string, Time> watermarks;
-  for (const std::string& source : wave.lost_sources())
-    watermarks[source] = kMinTime;
+  for (int index = 0; index < wave.lost_sources_size(); ++index) {
+    watermarks[wave.lost_sources(index)] = std::min<Time>(
+        {wave.lost_watermarks(index), clock_.get_earliest_time(), time_limit_});
+  }
   ReadingSet admitted;
   for (const Reading& outage : gate_sources_.create_outage_readings(
            watermarks, closed_time_, replicas_)) {

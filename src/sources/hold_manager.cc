@@ -77,6 +77,15 @@ void HoldManager::start_epoch() {
       {state.sources().begin(), state.sources().end()},
       {state.lost_sources().begin(), state.lost_sources().end()},
       proposer_.get_commit_time(), context_.get_running_time());
+  for (const pb::SourceClose& close : state.source_closes()) {
+    const Time commit_time = proposer_.get_commit_time();
+    // Without a current watermark, the source may have been behind.
+    sources_.record_loss(close.source(),
+                         close.watermarks().empty()
+                             ? std::min<Time>(commit_time, close.time())
+                             : close.time(),
+                         commit_time);
+  }
   if (!proposer_.get_value().has_lowest_watermark()) return;
   for (const std::string& source : state.sources()) {
     sources_.record_durable_watermark(source,
@@ -234,10 +243,18 @@ void HoldManager::apply_pending_closes() {
          sources_.list_current_watermarks(source, record.time())) {
       record.add_watermarks(watermark);
     }
+    const Time watermark = sources_.get_watermark(source);
+    const bool is_behind =
+        watermark != kMinTime && watermark < record.time() - kCurrentSourceLag;
     if (sources_.close_source(source, proposer_.get_state().source_version(),
                               now)) {
       removed_sources.push_back(source);
     }
+    // A source that is not behind has sent everything before its close.
+    const Time commit_time = proposer_.get_commit_time();
+    sources_.record_loss(
+        source, std::max(is_behind ? watermark : record.time(), commit_time),
+        commit_time);
   }
   auto finish_closes = [closes = std::exchange(pending_closes_, {})] {
     for (const auto& [source, done] : closes) done();

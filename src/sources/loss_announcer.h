@@ -1,7 +1,6 @@
 #pragma once
 
 #include <map>
-#include <set>
 #include <string>
 
 #include "cluster/control.pb.h"
@@ -9,21 +8,22 @@
 
 namespace twinwarp {
 
-// Names each source that lost its hold in the waves, until the primaries'
-// records of that loss are final.
+// Names each source that lost its hold or was closed in the waves, until the
+// primaries' records of that loss are final.
 class LossAnnouncer {
  public:
   explicit LossAnnouncer(SourceTable& sources) : sources_(sources) {}
 
   // Requires: `wave` has its close_time.
   void announce_losses(pb::Directive::Wave& wave) {
-    const std::set<std::string>& losses = sources_.get_unlogged_losses();
+    const std::map<std::string, Time>& losses = sources_.get_unlogged_losses();
     std::erase_if(close_times_, [&](const auto& loss) {
       return !losses.contains(loss.first);
     });
-    for (const std::string& source : losses) {
+    for (const auto& [source, watermark] : losses) {
       close_times_.try_emplace(source, wave.close_time());
       wave.add_lost_sources(source);
+      wave.add_lost_watermarks(watermark);
     }
     for (std::string& source : sources_.take_released_sources()) {
       wave.add_released_sources(std::move(source));

@@ -61,11 +61,16 @@ void SourceTable::reset_sources(const std::vector<std::string>& holders,
   // The register may have lost the writes that had these versions.
   for (auto& [name, closed] : closed_sources_) closed.source_version = 0;
   lost_sources_ = std::move(lost_sources);
-  for (const pb::SourceStatus& lost : lost_sources_) {
-    // The round that commits a later time has logged the loss.
-    if (lost.watermark() >= commit_time) unlogged_losses_.insert(lost.name());
-  }
+  for (const pb::SourceStatus& lost : lost_sources_)
+    record_loss(lost.name(), lost.watermark(), commit_time);
   record_interruption(running_time);
+}
+
+void SourceTable::record_loss(const std::string& source, Time watermark,
+                              Time commit_time) {
+  if (watermark < commit_time || holders_.contains(source)) return;
+  Time& known = unlogged_losses_.try_emplace(source, watermark).first->second;
+  known = std::max(known, watermark);
 }
 
 void SourceTable::restore_hold(const std::string& source,
@@ -272,7 +277,7 @@ bool SourceTable::expire_holders(Time now, Time running_time) {
     lost_sources_.push_back(
         create_source_status(name, holder.watermark, false,
                              has_wrong_clock ? "wrong_clock" : "expired"));
-    unlogged_losses_.insert(name);
+    unlogged_losses_[name] = holder.watermark;
     released_sources_.push_back(name);
     has_expired = true;
     entry = erase_holder(entry);

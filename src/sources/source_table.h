@@ -114,10 +114,14 @@ class SourceTable {
   // Whether some source's clock shows `stepped_time`, and no holder's differs.
   bool confirms_clock_step(Time stepped_time) const;
 
-  // The sources that have lost their holds, until the primaries have logged it.
-  const std::set<std::string>& get_unlogged_losses() const {
+  // The sources that have lost their holds or are closed, until the primaries
+  // have logged it, with the times through which they were complete.
+  const std::map<std::string, Time>& get_unlogged_losses() const {
     return unlogged_losses_;
   }
+  // Does nothing if `source` holds, or if `watermark` is before `commit_time`,
+  // since the round that commits a later time has logged the loss.
+  void record_loss(const std::string& source, Time watermark, Time commit_time);
   void mark_loss_logged(const std::string& source) {
     unlogged_losses_.erase(source);
   }
@@ -201,7 +205,7 @@ class SourceTable {
   std::map<std::string, NonHolder> non_holders_;
   std::map<std::string, ClosedSource> closed_sources_;
   std::vector<std::string> released_sources_;
-  std::set<std::string> unlogged_losses_;
+  std::map<std::string, Time> unlogged_losses_;
 };
 
 }  // namespace twinwarp

@@ -11,6 +11,7 @@ from pathlib import Path
 from typing import Any, Iterable, Iterator, Optional
 from urllib.parse import quote
 
+from checker.history import LOST_HOLD_SEQUENCES
 from checker.record import Recorder, RecordingClient
 from harness.client import SECOND, Client, Endpoints, get_time
 from harness.deployment import Deployment
@@ -107,23 +108,30 @@ class Audit:
             disks = (node["data_dir"] for node in nodes)
             run_twinwarp("backup", "--data-dir", *disks, f"--output={directory}")
 
-    def export_history(self, objects: list[str]) -> None:
-        """Exports the readings of `objects`, or all readings if it is empty."""
+    def export_history(self, objects: list[str], feed_time: Optional[int]) -> None:
+        """Exports the readings of `objects`, or all readings if it is empty.
+
+        The closes of a feed's sources are logged after `feed_time`.
+        """
         start, end = self._start_time, self._end_time
         lines: Iterable[bytes]
         if objects:
             exports = [self._fetch_readings(start, end, name) for name in objects]
             lines = heapq.merge(*exports, key=lambda line: json.loads(line)["time"])
         else:
-            lines = self._stream_readings(end)
+            lines = self._stream_readings(start, end)
         with gzip.open(self._recorder.history_path, "wb", compresslevel=3) as file:
             file.writelines(lines)
         note: dict[str, Any] = {"from": start, "to": end, "is_complete": not objects}
         note["replay_from"] = self._get_replay_start()
         if objects:
             # Neither the export nor `verify` has all readings before a switch.
-            unreplayed_lines = self._stream_readings(note["replay_from"])
+            unreplayed_lines = self._stream_readings(start, note["replay_from"])
             note["unreplayed_count"] = sum(1 for _ in unreplayed_lines)
+            if feed_time:
+                outages = _select_outages(self._stream_readings(feed_time, end))
+                outages -= _select_outages(itertools.chain(*exports))
+                note["unsampled_outage_count"] = len(outages)
         self._recorder.add_note("history", note)
 
     def verify_history(self) -> None:
@@ -186,9 +194,9 @@ class Audit:
         paths = [f"/v1/objects/{name}?at={time}" for name in names]
         self.repeat_queries([f"/v1/summary?at={time}", *paths])
 
-    def _stream_readings(self, end: int) -> Iterator[bytes]:
-        length = max(_EXPORT_INTERVAL, (end - self._start_time) // _MAX_EXPORT_COUNT)
-        for after in range(self._start_time, end, length):
+    def _stream_readings(self, start: int, end: int) -> Iterator[bytes]:
+        length = max(_EXPORT_INTERVAL, (end - start) // _MAX_EXPORT_COUNT)
+        for after in range(start, end, length):
             through = min(after + length, end)
             yield from self._fetch_readings(after, through, None)
 
@@ -200,6 +208,11 @@ class Audit:
             path += "&object=" + quote(object_name, safe="")
         self._unrecorded_client.select_next_node()
         return self._unrecorded_client.get_body(path).splitlines(keepends=True)
+
+
+def _select_outages(lines: Iterable[bytes]) -> set[bytes]:
+    nulls = (line for line in lines if b"null" in line)
+    return {x for x in nulls if json.loads(x)["sequence"] in LOST_HOLD_SEQUENCES}
 
 
 def run_backup(endpoints: Endpoints, directory: Path, check: bool) -> None:

@@ -6,7 +6,7 @@ from typing import Any
 from checker.plant_edits import get_base_name
 from checker.record import FIRST_SEQUENCE, Identity, Record
 
-_LOST_HOLD_SEQUENCES = (2**32 - 2, 2**32 - 1)
+LOST_HOLD_SEQUENCES = (2**32 - 2, 2**32 - 1)
 
 
 class History:
@@ -21,7 +21,7 @@ class History:
         self.values: dict[Identity, Any] = {}
         self.reading_count = 0
         # Orders, live changes, and the records of lost holds.
-        self.generated_count = 0
+        self.generated_count: int = interval.get("unsampled_outage_count", 0)
         # (time, value) of each object's live changes of its capacity, sorted.
         self.capacity_changes: dict[str, list[tuple[int, Any]]] = defaultdict(list)
         # `verify` replays the history after the last version switch.
@@ -42,7 +42,12 @@ class History:
         good_times: dict[str, int] = defaultdict(int)
         event_sensors: set[str] = set().union(*record.get_notes("event_sensors"))
 
-        expects_lost_holds = bool(record.get_notes("lapsing_source"))
+        # Each of these ends a hold: a lapse, a deletion, and the end of a feed.
+        expects_lost_holds = bool(
+            record.get_notes("lapsing_source")
+            or record.get_notes("feed")
+            or record.select_exchanges("DELETE", "/v1/sources/", 204)
+        )
         previous_time = self.start_time + 1
         instant: set[Identity] = set()
         for identity, value, original_time in record.read_history():
@@ -71,7 +76,7 @@ class History:
                 if not (is_ignored and sensor in event_sensors):
                     newest = newest_readings[sensor]
                     self.superseding_resends[sensor, time] = (identity, newest)
-            elif sequence not in _LOST_HOLD_SEQUENCES:
+            elif sequence not in LOST_HOLD_SEQUENCES:
                 newest_times[sensor] = measured_time
                 newest_readings[sensor] = identity
                 self.superseding_resends.pop((sensor, time), None)
@@ -81,7 +86,7 @@ class History:
                 self.capacity_changes[sensor.rpartition(":")[0]].append((time, value))
                 self.generated_count += 1
             elif sensor.endswith(":order") or (
-                sequence in _LOST_HOLD_SEQUENCES and expects_lost_holds
+                sequence in LOST_HOLD_SEQUENCES and expects_lost_holds
             ):
                 self.generated_count += 1
             elif time > begin_time and sequence >= FIRST_SEQUENCE:

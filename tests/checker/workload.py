@@ -91,6 +91,8 @@ class Workload:
         # No edit renames or removes these.
         self._cold_objects = {x["object"] for x in sensors} - set(self._objects)
         self._earliest_time = self._client.get_commit_point()
+        # The commit point before the feed was stopped.
+        self._feed_time: Optional[int] = None
         self._asked_paths: list[str] = []
         self._scenario_paths: list[str] = []
         self._order_writer: Optional[OrderWriter] = None
@@ -128,6 +130,7 @@ class Workload:
         """Adds load from `twinwarp feed`, whose readings are checked by count."""
         with run_feed(self._deployment.endpoints, rate) as report:
             yield report
+            self._feed_time = self._client.get_commit_point()
         self.recorder.add_note("feed", report)
 
     def run_audit(
@@ -144,7 +147,7 @@ class Workload:
                 self.recorder.add_note("missing_order", order_id)
         audit.export_revisions()
         audit.collect_scenarios(self._scenario_paths)
-        audit.export_history(sorted(self._sampled_objects))
+        audit.export_history(sorted(self._sampled_objects), self._feed_time)
         end_time = self._client.get_commit_point()
         client = Client(self._deployment.endpoints)
         export_late_readings(client, self.recorder, self._earliest_time, end_time)

@@ -1,6 +1,7 @@
 #include "ingest/disorder_watermark.h"
 #include "ingest/gate_sources.h"
 #include "scripted/source_fixture.h"
+#include "sources/source_id.h"
 #include "sources/source_table.h"
 #include "storage/storage_key.h"
 
@@ -37,6 +38,35 @@ class HoldTest : public SourceFixture {
                                  is_outage_reading);
   }
 };
+
+TEST_F(HoldTest, ACloseIsLoggedAsAnOutageAlsoIfTheCoordinatorThenFails) {
+  ScriptedCluster& cluster = start_cluster();
+  send_gate_reading();
+  ASSERT_TRUE(close_source().ok());
+  EXPECT_EQ(count_outages(), 1);
+  send_gate_reading();
+  // The primary of the gate then gets no wave that names the source.
+  cluster.stop_nodes({kGateSensor});
+  ASSERT_TRUE(close_source().ok());
+  cluster.stop_nodes({0});
+  EXPECT_EQ(count_outages(), 2);
+}
+
+TEST_F(HoldTest, AnOutageNamesItsSourceAndFollowsItsWatermark) {
+  ScriptedCluster& cluster = start_cluster();
+  send_gate_reading();
+  const Time other_watermark = send_heartbeat("other");
+  cluster.run_for(4 * kSecond);
+  const Time watermark = send_heartbeat();
+  cluster.run_for(3 * kSecond);
+  ASSERT_TRUE(close_source().ok());
+  ASSERT_EQ(read_commit_point(2).value(), other_watermark);
+  ASSERT_EQ(count_outages(), 1);
+  const Reading outage = list_readings(2, kGateSensor).back();
+  EXPECT_EQ(outage.time, watermark + 1);
+  EXPECT_EQ(outage.value.get_provenance().source_id,
+            compute_source_id("gateway"));
+}
 
 TEST_F(HoldTest, ADeathIsVoidOnlyAfterAValueOfAnotherSource) {
   ScriptedCluster& cluster = start_cluster();

@@ -7,7 +7,13 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from ingest_support import INGEST_PLANT, SECOND, export_readings, get_future_time
+from ingest_support import (
+    INGEST_PLANT,
+    MIN_OUTAGE_SEQUENCE,
+    SECOND,
+    export_readings,
+    get_future_time,
+)
 from local_cluster import parse_time, wait_until
 from support.line_writer_model import FLUSH_COUNT, PROFILES, Writer, create_plant
 
@@ -79,7 +85,8 @@ def write_request(cluster, sensor, query, symbols, value_time):
 def export_entries(cluster, first_time, last_time):
     cluster.wait_for_commit(last_time)
     target = f"/v1/readings?from={first_time - 1}&to={last_time}"
-    return map(json.loads, cluster.send_until_decided("GET", target).body.splitlines())
+    lines = map(json.loads, cluster.send_until_decided("GET", target).body.splitlines())
+    return [line for line in lines if line["sequence"] < MIN_OUTAGE_SEQUENCE]
 
 
 def export_symbols(cluster, value_time):

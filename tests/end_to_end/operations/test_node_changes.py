@@ -55,7 +55,10 @@ def test_node_changes_under_load_lose_no_reading(start_cluster):
     cluster.wait_for_commit(now + 10**9)
     result = run_twinwarp_json("verify", "--url", cluster.urls[5])
     assert result["cluster_digest"] == result["replay_digest"]
-    assert result["reading_count"] == report["acknowledged"] > 0
+    # The feed's closes are logged as bad quality, of which it sends none.
+    export = cluster.send_until_decided("GET", "/v1/readings").body
+    sent_count = result["reading_count"] - export.count(b'"value":null')
+    assert sent_count == report["acknowledged"] > 0
     assert cluster.get_json(early, 5) == expected
 
 

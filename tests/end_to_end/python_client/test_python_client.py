@@ -16,7 +16,13 @@ import pandas
 import pytest
 
 import twinwarp
-from ingest_support import INGEST_PLANT, SECOND, get_future_time, list_holding_sources
+from ingest_support import (
+    INGEST_PLANT,
+    MIN_OUTAGE_SEQUENCE,
+    SECOND,
+    get_future_time,
+    list_holding_sources,
+)
 from local_cluster import REPOSITORY, wait_until
 
 
@@ -39,7 +45,7 @@ def write_series(writer, count):
 def assert_stored_once(client, readings):
     client.wait_for_commit(readings[-1].time)
     stored = client.iterate_readings(readings[0].time - 1, readings[-1].time)
-    assert list(stored) == readings
+    assert [x for x in stored if x.sequence < MIN_OUTAGE_SEQUENCE] == readings
 
 
 def test_written_readings_are_in_committed_queries(cluster, client):
@@ -163,7 +169,8 @@ def test_late_state_is_sent_again_but_no_late_event(client):
 
     assert [refusal.code for refusal in refusals] == ["too_late"] * 3
     stored = [(r.sensor, r.value) for r in client.iterate_readings(late, end)]
-    assert stored == [("weld.fault", False)]
+    # The close is the start of an outage.
+    assert stored == [("weld.fault", False), ("weld.fault", None)]
 
 
 def test_errors_have_the_code_of_the_response(client):

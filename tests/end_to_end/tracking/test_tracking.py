@@ -64,7 +64,7 @@ def test_shipped_body_is_found_however_briefly_it_was_present(api):
     check_error(api.send_request("GET", "/v1/parts/VIN2"), 404, "not_found", "VIN2")
 
 
-def test_lost_hold_is_logged_as_bad_quality_and_a_closed_source_is_not(api):
+def test_lost_hold_is_logged_as_bad_quality_and_so_is_a_closed_source(api):
     def start_source(name):
         now = get_time()
         reading = create_reading(f"{name}.count", now + 1, 7)
@@ -79,7 +79,7 @@ def test_lost_hold_is_logged_as_bad_quality_and_a_closed_source_is_not(api):
     bad_readings = [x for x in api.export_readings() if x["value"] is None]
     assert "held.count" in {x["sensor"] for x in bad_readings}
     assert run_twinwarp_json("verify", "--url", api.cluster.url)["reading_count"] > 0
-    assert get_gate(api, "closed")["status"] == "closed"
+    assert get_gate(api, "closed")["status"] == "bad_quality"
 
 
 def test_frozen_counter_is_named_until_it_increases(api):
