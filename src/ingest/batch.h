@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <functional>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -90,6 +91,8 @@ struct IngestBatch {
   RequestCheck check_awaited;
   // Empty if the request arrives with this batch.
   std::optional<RequestArrival> arrival;
+  // Those of the request's token, if it has one; see sources/hold_owners.h.
+  std::optional<std::set<std::string>> areas = std::nullopt;
 };
 
 inline bool is_refusal(Admission admission) {

@@ -55,6 +55,9 @@ void ReadingRouter::submit_readings(IngestBatch batch, RetrySchedule retries,
         arrival);
     submission->hold.set_decided_time(
         find_decided_time(*submission).value_or(kMinTime));
+    if (const auto& areas = submitted.areas)
+      submission->hold.mutable_areas()->mutable_names()->Add(areas->begin(),
+                                                             areas->end());
   }
   start_submission(submission);
 }

@@ -4,8 +4,11 @@
 
 #include <algorithm>
 #include <cstdlib>
+#include <map>
 #include <utility>
 #include <vector>
+
+#include "sources/hold_owners.h"
 
 namespace twinwarp {
 namespace {
@@ -102,8 +105,14 @@ void HoldManager::hold_sources(const pb::HoldRequest& request, Time commit_time,
   const Time now = context_.get_running_time();
   std::vector<std::string> added_sources;
   bool has_future_watermark = false;
+  std::map<std::string, pb::AreaSet> new_owners;
   for (pb::HoldRequest::Entry entry : request.entries()) {
     const std::string& source = entry.source();
+    if (!may_change_hold(proposer_.get_state(), source, entry.areas())) {
+      *result.add_forbidden_entries() = entry;
+      continue;
+    }
+    if (entry.is_owner_check()) continue;
     if (is_too_far_ahead(entry.watermark(), clock_.get_time(),
                          context_.get_settings())) {
       result.add_wrong_clock_sources(source);
@@ -125,6 +134,9 @@ void HoldManager::hold_sources(const pb::HoldRequest& request, Time commit_time,
       result.add_deferred_sources(source);
       continue;
     }
+    if (entry.has_areas() &&
+        find_hold_owner(proposer_.get_state(), source) == nullptr)
+      new_owners.emplace(source, entry.areas());
     if (is_holder) {
       // The hold must not expire before the request's report arrives.
       SourceReport report{.wait_duration = kUndecidedWaitDuration,
@@ -158,13 +170,15 @@ void HoldManager::hold_sources(const pb::HoldRequest& request, Time commit_time,
     }
     reply(result);
   };
-  if (added_sources.empty() && !has_future_watermark)
+  if (added_sources.empty() && new_owners.empty() && !has_future_watermark)
     return proposer_.confirm_leadership(done);
   write_sources(
       [&](pb::ControlState& state) {
         for (const std::string& source : added_sources) {
           insert_source(source, state);
         }
+        for (const auto& [source, areas] : new_owners)
+          add_hold_owner(source, areas, state);
       },
       done);
 }
@@ -369,6 +383,7 @@ void HoldManager::write_sources(
         }
         TWINWARP_CHECK(state.hold_versions_size() == state.sources_size());
         erase_lags_of_ended_holds(state);
+        erase_owners_of_ended_holds(state);
         // A watermark from before this time is no longer current.
         erase_old_closes(
             now - kDelayedRequestLifetime - context_.get_settings().max_ahead(),

@@ -56,11 +56,16 @@ void HoldRegistrar::register_source(const pb::HoldRequest::Entry& entry,
   // hypervisor may have stopped all clocks of this machine.
   const bool is_ahead = is_too_far_ahead(entry.watermark(), clock_.get_time(),
                                          context_.get_settings());
-  if (!is_ahead && !is_current(entry.watermark(), arrival))
+  const bool is_behind = !is_ahead && !is_current(entry.watermark(), arrival);
+  const auto renewal = renewals_.find(source);
+  const bool are_areas_accepted =
+      renewal != renewals_.end() &&
+      has_same_areas(renewal->second.areas, entry.areas());
+  // Such a watermark still advances a holder that lags.
+  if (is_behind && (entry.areas().names().empty() || are_areas_accepted))
     return done(get_source_version());
   // At another source_version, the known hold may have followed a close.
-  if (!is_ahead && is_hold_known(source) &&
-      has_same_areas(renewals_.at(source).areas, entry.areas()) &&
+  if (!is_ahead && is_hold_known(source) && are_areas_accepted &&
       arrival.source_version == view_.source_version &&
       !must_store_watermark(source, entry.decided_time())) {
     record_renewal(source);
@@ -68,7 +73,9 @@ void HoldRegistrar::register_source(const pb::HoldRequest::Entry& entry,
   }
   const auto pending =
       std::make_shared<Callback<std::uint64_t>>(std::move(done));
-  const auto handle_reply = [this, source, pending, areas = entry.areas(),
+  const auto handle_reply = [this, source, pending, is_behind,
+                             version = get_source_version(),
+                             areas = entry.areas(),
                              decided_time = entry.decided_time(),
                              request_time = context_.get_running_time(),
                              suspended_duration = get_suspended_duration()](
@@ -81,6 +88,7 @@ void HoldRegistrar::register_source(const pb::HoldRequest::Entry& entry,
           has_same_areas(forbidden.areas(), areas))
         return done(create_hold_owner_error(source));
     }
+    if (is_behind) return done(version);
     if (std::ranges::count(reply->refused_sources(), source) > 0) {
       return done(absl::ResourceExhaustedError(fmt::format(
           "source \"{}\" cannot hold the commit point: {} sources already do",
@@ -124,8 +132,10 @@ void HoldRegistrar::register_source(const pb::HoldRequest::Entry& entry,
        pending_count](const absl::StatusOr<pb::HoldReply>& reply) {
         if (--*pending_count == 0 || reply.ok()) handle_reply(reply);
       };
+  pb::HoldRequest::Entry sent_entry = entry;
+  sent_entry.set_is_owner_check(is_behind);
   for (std::size_t tree = 0; tree < tree_count; ++tree)
-    queue_holds(tree, {{entry}, {handle_first_reply}});
+    queue_holds(tree, {{sent_entry}, {handle_first_reply}});
 }
 
 void HoldRegistrar::start_epoch() {

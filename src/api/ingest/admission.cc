@@ -170,6 +170,7 @@ struct ReadingAdmission::Submission {
                       .is_abandoned = request.is_abandoned};
     batch.check_awaited = request.check_awaited;
     batch.arrival = arrival;
+    batch.areas = request.areas;
     batch.readings.reserve(slice.size());
     for (const std::uint32_t position : slice)
       batch.readings.push_back(request.readings[position]);
@@ -260,6 +261,7 @@ void add_named_reading(const plant::PlantDefinition& plant,
 void apply_area_limit(const SharedToken& token,
                       const plant::PlantDefinition& plant,
                       IngestRequest& request) {
+  if (token) request.areas = token->areas;
   if (!has_area_limit(token)) return;
   std::size_t kept_count = 0;
   for (std::size_t position = 0; position < request.readings.size();

@@ -56,6 +56,7 @@ struct IngestRequest {
   bool has_ignored_values = false;
   // As in IngestBatch.
   RequestCheck check_awaited;
+  std::optional<std::set<std::string>> areas = std::nullopt;
 
   std::vector<Reading> readings;
   // The index of each entry of `readings`.
@@ -87,7 +88,8 @@ void add_named_reading(const plant::PlantDefinition& plant,
                        std::string_view sensor, Time time, const Value& value,
                        std::uint32_t sequence);
 
-// Replaces the readings that `token` may not write by refusals. Thread-safe.
+// Replaces the readings that `token` may not write by refusals, and sets
+// IngestRequest::areas. Thread-safe.
 void apply_area_limit(const SharedToken& token,
                       const plant::PlantDefinition& plant,
                       IngestRequest& request);

@@ -200,6 +200,34 @@ def test_area_token_takes_no_body_or_order_of_another_area(start_cluster, tmp_pa
     assert submit_ids("paint", "paint", "2") == [200, 200]
 
 
+def test_hold_belongs_to_the_areas_of_its_token(start_cluster):
+    site = Site(start_cluster("--tls", "--max-hold=10m", plant=PLANT, node_count=1))
+    for area in ("body", "paint"):
+        site.add_token(area, "ingest", f"--area={area}")
+
+    def send_watermark(token, lag=0):
+        body = {"source": "gateway", "watermark": time.time_ns() - lag, "readings": []}
+        return site.connect(token).send_until_decided("POST", "/v1/readings", body)
+
+    def close_source(token):
+        return site.connect(token).send_until_decided("DELETE", "/v1/sources/gateway")
+
+    def is_holding(token):
+        assert send_watermark(token).status == 200
+        sources = site.connect(token).get_json("/v1/status")["sources"]
+        return any(source["holding"] for source in sources)
+
+    wait_until(lambda: is_holding("paint"))
+    assert send_watermark("body").status == 403
+    assert send_watermark("body", lag=60 * 10**9).status == 403
+    site.cluster.kill_node(0)
+    site.cluster.start_node(0)
+    assert close_source("body").status == 403
+    assert close_source("paint").status == 204
+    wait_until(lambda: is_holding("body"))
+    assert close_source("ingest").status == 204
+
+
 def test_concurrent_revocations_leave_an_admin_token(create_site):
     site = create_site(5)
     name = "admin"
