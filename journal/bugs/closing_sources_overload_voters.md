@@ -16,3 +16,4 @@ One run each, on a shared machine:
 |---|---|---|
 | Batches on each node | 47 | 52,119 |
 | And the trees | 5.3 | 5,159 |
+| And the client's delay | 6.4 | 2,594 |

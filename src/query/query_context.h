@@ -35,6 +35,7 @@ struct QueryContext {
   QueryShareController point_share;
   QueryShareController plant_share{kPlantQueryPolicy};
   QueryShareController flood_share{kQueryFloodPolicy};
+  QueryShareController follower_share{kFollowerPolicy};
   QueryScheduler point_scheduler{node.tasks, WorkClass::kPointQuery,
                                  point_share};
   QueryScheduler plant_scheduler{node.tasks, WorkClass::kPlantQuery,

@@ -94,7 +94,8 @@ void QueryService::tick(Duration tick_interval) {
   const Time now = context_.node.get_running_time();
   const Duration delay = now - std::exchange(tick_time_, now) - tick_interval;
   for (QueryShareController* share :
-       {&context_.point_share, &context_.plant_share, &context_.flood_share}) {
+       {&context_.point_share, &context_.plant_share, &context_.flood_share,
+        &context_.follower_share}) {
     share->record_tick_delay(delay);
   }
   // Readings that wait leave no idle time.

@@ -48,6 +48,9 @@ class QueryService {
   const ReplicaStore& get_replicas() const { return context_.replicas; }
   QueryScheduler& get_point_scheduler() { return context_.point_scheduler; }
   QueryScheduler& get_plant_scheduler() { return context_.plant_scheduler; }
+  const QueryShareController& get_follower_share() const {
+    return context_.follower_share;
+  }
 
   // Is due `tick_interval` after its last call.
   void tick(Duration tick_interval);

@@ -20,6 +20,9 @@ inline constexpr QuerySharePolicy kPlantQueryPolicy{4 * kMillisecond, 0.95};
 inline constexpr QuerySharePolicy kQueryFloodPolicy{.max_share = 0.2,
                                                     .min_share = 0.05};
 
+// For the deliveries to event followers.
+inline constexpr QuerySharePolicy kFollowerPolicy{.max_share = 0.4};
+
 // Chooses the share of one core's time that a class of queries may use. It
 // falls while the protocol thread's ticks are late, whether because of the
 // queries, their packets or any other load. See journal/query-flow-control.md.

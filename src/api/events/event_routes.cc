@@ -28,7 +28,8 @@ constexpr Duration kBlockedClientDelay = 500 * kMillisecond;
 struct EventFeed {
   explicit EventFeed(ApiContext& context)
       : follower(context),
-        scheduler(context.service.get_messenger().get_tasks()),
+        scheduler(context.service.get_messenger().get_tasks(),
+                  context.service.get_query_service().get_follower_share()),
         backlog_reader(
             std::make_shared<EventWindowReader>(context, backlog_client)),
         backlog([this, &context](Time time, Callback<SharedEventWindow> done) {

@@ -9,7 +9,6 @@
 namespace twinwarp {
 namespace {
 
-constexpr QuerySharePolicy kFollowerPolicy{.max_share = 0.4};
 constexpr Duration kMaxAdmissionDelay = 250 * kMillisecond;
 constexpr Duration kMaxDeliveryDelay = kSecond;
 // Fewer followers are not the cause of a delay.
@@ -20,10 +19,9 @@ constexpr std::size_t kMaxCachedTextCount = 16384;
 
 }  // namespace
 
-FollowerScheduler::FollowerScheduler(TaskQueue& tasks)
-    : tasks_(tasks),
-      share_(kFollowerPolicy),
-      scheduler_(tasks, WorkClass::kPointQuery, share_) {}
+FollowerScheduler::FollowerScheduler(TaskQueue& tasks,
+                                     const QueryShareController& share)
+    : tasks_(tasks), scheduler_(tasks, WorkClass::kPointQuery, share) {}
 
 absl::Status FollowerScheduler::check_admission() {
   return check_delay(kMaxAdmissionDelay);

@@ -13,7 +13,7 @@ namespace twinwarp {
 // ends the responses of some, so that the others stay current.
 class FollowerScheduler {
  public:
-  explicit FollowerScheduler(TaskQueue& tasks);
+  FollowerScheduler(TaskQueue& tasks, const QueryShareController& share);
 
   absl::Status check_admission();
 
@@ -29,7 +29,6 @@ class FollowerScheduler {
   absl::Status check_delay(Duration max_delay);
 
   TaskQueue& tasks_;
-  const QueryShareController share_;
   QueryScheduler scheduler_;
   // The running times at which the waiting deliveries were posted.
   std::deque<Time> post_times_;

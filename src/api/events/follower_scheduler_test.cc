@@ -35,7 +35,8 @@ class FollowerSchedulerTest : public testing::Test, public Clock {
 
   Time now_ = kSecond;
   TaskQueue tasks_{*this};
-  FollowerScheduler scheduler_{tasks_};
+  const QueryShareController share_{kFollowerPolicy};
+  FollowerScheduler scheduler_{tasks_, share_};
   Duration busy_duration_ = 0;
   int ended_count_ = 0;
 };
