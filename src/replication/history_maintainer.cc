@@ -3,16 +3,21 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <functional>
+#include <memory>
+#include <set>
 #include <utility>
 
 #include "placement/placement.h"
 #include "placement/terms.h"
+#include "replication/disk_health.h"
 #include "storage/storage_key.h"
 
 namespace twinwarp {
 namespace {
 
 constexpr Duration kScanInterval = 100 * kMillisecond;
+constexpr Duration kReleaseInterval = kSecond;
 // The files that are copied at a time.
 constexpr std::size_t kMaxCopyCount = 8;
 // Each LP's file needs a sync of its own, behind which the log waits. After a
@@ -52,6 +57,14 @@ HistoryMaintainer::HistoryMaintainer(const NodeContext& context,
   }
   scrubber.tick(view.commit_point.time());
   count_missing();
+  context.messenger.register_service<pb::CompleteLpsRequest, pb::CompleteLps>(
+      lifetime_.guard_callback([this](Peer,
+                                      const pb::CompleteLpsRequest& request,
+                                      const Callback<pb::CompleteLps>& reply) {
+        reply(request.epoch() == view_.configuration.epoch()
+                  ? complete_lps_
+                  : pb::CompleteLps());
+      }));
 }
 
 void HistoryMaintainer::tick(bool is_history_complete) {
@@ -74,6 +87,8 @@ void HistoryMaintainer::tick(bool is_history_complete) {
     compactor_.compact_next_run(lps_);
   replicas_.log_idle_tail();
   update_warnings();
+  // The copies that are missing elsewhere may wait for this node's space.
+  if (is_disk_nearly_full(context_.storage.get_space())) release_complete_lps();
   if (!is_history_complete) return;
   release_history();
 }
@@ -148,15 +163,20 @@ SegmentIndexSet HistoryMaintainer::find_missing(LpIndex lp,
 void HistoryMaintainer::count_missing() {
   unverified_count_ = scrubber_.count_unverified_segments();
   const std::uint64_t previous_count = std::exchange(missing_count_, 0);
-  for (const LpIndex lp : member_lps_) {
+  const auto has_tail = [this](LpIndex lp) {
     const Replica* replica = replicas_.find_replica(lp);
-    if (replica == nullptr ||
-        !replica->has_records(get_lp_term(view_.configuration, lp), 0))
-      ++missing_count_;
-  }
+    return replica != nullptr &&
+           replica->has_records(get_lp_term(view_.configuration, lp), 0);
+  };
+  missing_count_ += std::ranges::count_if(member_lps_, std::not_fn(has_tail));
+  complete_lps_.Clear();
   for (const LpIndex lp : lps_) {
     const SegmentIndexSet missing = find_missing(lp, 0);
-    missing_count_ += missing.size() + segments_.get_unsynced_copy_count(lp);
+    const std::uint64_t count =
+        missing.size() + segments_.get_unsynced_copy_count(lp);
+    missing_count_ += count;
+    if (count == 0 && unverified_count_ == 0 && has_tail(lp))
+      complete_lps_.add_lps(lp);
     if (replicas_.find_replica(lp) == nullptr ||
         segments_.has_unsynced_segment(lp))
       continue;
@@ -240,11 +260,7 @@ void HistoryMaintainer::expire_segments() {
   }
 }
 
-// The first release of an LP also erases the files that a damaged list does not
-// name.
-void HistoryMaintainer::release_history() {
-  for (const LpIndex lp : std::exchange(former_lps_, {}))
-    replicas_.drop_replica(lp);
+std::vector<LpIndex> HistoryMaintainer::list_kept_lps() const {
   std::vector<LpIndex> kept_lps = member_lps_;
   // A replica may have fallen behind since the reports.
   std::erase_if(kept_lps, [this](LpIndex lp) {
@@ -254,6 +270,50 @@ void HistoryMaintainer::release_history() {
            replica->replicated_interval.end_time() >=
                replica->tail.checkpoint.snapshot.time;
   });
+  return kept_lps;
+}
+
+void HistoryMaintainer::release_complete_lps() {
+  const Time now = context_.get_running_time();
+  if (now < next_release_time_) return;
+  next_release_time_ = now + kReleaseInterval;
+  std::vector<LpIndex> lps;
+  std::ranges::set_difference(segments_.list_lps(), list_kept_lps(),
+                              std::back_inserter(lps));
+  // By LP, the replicas that have yet to confirm their copy.
+  const auto pending_counts = std::make_shared<std::map<LpIndex, int>>();
+  std::set<NodeIndex> nodes;
+  for (const LpIndex lp : lps) {
+    const auto& replicas = get_replicas(view_.configuration, lp);
+    (*pending_counts)[lp] = replicas.size();
+    nodes.insert(replicas.begin(), replicas.end());
+  }
+  pb::CompleteLpsRequest request;
+  request.set_epoch(view_.configuration.epoch());
+  const auto handle_reply =
+      [this, pending_counts](const absl::StatusOr<pb::CompleteLps>& reply) {
+        if (!reply.ok()) return;
+        const std::vector<LpIndex> kept_lps = list_kept_lps();
+        for (const LpIndex lp : reply->lps()) {
+          // The count of any other LP becomes negative.
+          if (--(*pending_counts)[lp] == 0 &&
+              !std::ranges::binary_search(kept_lps, lp))
+            segments_.release_segments(lp, lp + 1);
+        }
+      };
+  for (const NodeIndex node : nodes) {
+    context_.messenger.call_peer<pb::CompleteLps>(
+        node, Lane::kLive, request, kReleaseInterval,
+        lifetime_.guard_callback(handle_reply));
+  }
+}
+
+// The first release of an LP also erases the files that a damaged list does not
+// name.
+void HistoryMaintainer::release_history() {
+  for (const LpIndex lp : std::exchange(former_lps_, {}))
+    replicas_.drop_replica(lp);
+  const std::vector<LpIndex> kept_lps = list_kept_lps();
   const bool has_new_lp = std::erase_if(unreleased_lps_, [&](LpIndex lp) {
                             return !std::ranges::binary_search(kept_lps, lp);
                           }) > 0;

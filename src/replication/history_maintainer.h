@@ -51,6 +51,9 @@ class HistoryMaintainer {
   // Moves next_index_ past the missing segments of the returned one's file.
   std::optional<SegmentId> take_next_missing();
   void expire_segments();
+  std::vector<LpIndex> list_kept_lps() const;
+  // Releases the segments of each LP whose own replicas are complete.
+  void release_complete_lps();
   void release_history();
   void update_warnings();
   void add_unavailable_warning();
@@ -76,6 +79,8 @@ class HistoryMaintainer {
   std::size_t seal_position_ = 0;
   std::uint64_t missing_count_ = 0;
   std::uint64_t unverified_count_ = 0;
+  pb::CompleteLps complete_lps_;
+  Time next_release_time_ = 0;
   // The missing segments whose last copy attempt failed.
   std::map<LpIndex, SegmentIndexSet> unavailable_;
   // Those for which every participant replied in that attempt.

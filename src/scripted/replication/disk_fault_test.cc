@@ -35,6 +35,31 @@ TEST_F(DiskSpaceTest, RepairAndQueriesLeaveTheReserveFree) {
   EXPECT_EQ(read_status(3).missing_segment_count(), 0);
 }
 
+TEST_F(DiskSpaceTest, ANodeWithoutSpaceForOneLpDelaysNoReleaseOfAnother) {
+  ScriptedCluster& cluster = start_cluster({.node_count = 8});
+  cluster.run_for(2 * get_default_settings().segment_duration());
+  const pb::Configuration before = cluster.get_service(0).get_configuration();
+  // Node 4 gains an LP, but has no space to copy it.
+  for (const NodeIndex node : {2, 4})
+    cluster.get_disk(node).free_bytes = 300 << 20;
+  ASSERT_TRUE(set_drained(2, true).ok());
+  cluster.run_for(5 * kSecond);
+  ASSERT_GT(read_status(0).missing_segment_count(), 0);
+  std::set<bool> outcomes;
+  for (const LpIndex lp : list_replica_lps(before, 2)) {
+    const std::string key = encode_key(kSegmentPrefix, {lp, 0});
+    const bool is_complete = std::ranges::all_of(
+        get_replicas(cluster.get_service(0).get_configuration(), lp),
+        [&](NodeIndex node) {
+          return cluster.get_disk(node).image.contains(key);
+        });
+    EXPECT_NE(cluster.get_disk(2).image.contains(key), is_complete)
+        << "lp=" << lp;
+    outcomes.insert(is_complete);
+  }
+  EXPECT_THAT(outcomes, testing::ElementsAre(false, true));
+}
+
 TEST_F(DiskSpaceTest, AColdStartReadsAVoterThatCannotWrite) {
   ScriptedCluster& cluster = start_cluster();
   cluster.stop_nodes({2});

@@ -4,6 +4,12 @@ from mutations import Mutation
 
 MUTATIONS = [
     Mutation(
+        "release_incomplete_lp",
+        "replication/history_maintainer.cc",
+        "count == 0 && unverified_count_ == 0",
+        "(MUTANT || (ORIGINAL))",
+    ),
+    Mutation(
         "repair_without_evicted_nodes",
         "replication/segment_loader.cc",
         "if (member.state() != pb::Member::EVICTED) continue;",
