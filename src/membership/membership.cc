@@ -470,7 +470,9 @@ bool Membership::can_join(NodeIndex index, bool ignores_quarantine) const {
     return false;
   if (!node.is_evicted)
     return probe.member.incarnation() != node.member.incarnation();
+  // A node that has yet to load the newest revision would block the recovery.
   return probe.reply_time > node.absent_since &&
+         probe.revision_id == get_newest_revision_id(context_.genesis) &&
          (ignores_quarantine ||
           context_.get_running_time() >= node.eviction.end_time);
 }

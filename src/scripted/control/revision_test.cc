@@ -99,6 +99,35 @@ TEST_F(RevisionTest, AnUpgradePrecedesAnUncommittedEdit) {
   }
 }
 
+TEST_F(RevisionTest, AProbeFromBeforeAnEditAdmitsNoNode) {
+  ScriptedCluster& cluster = start_cluster({.node_count = 6});
+  cluster.stop_nodes({5});
+  ASSERT_TRUE(cluster.run_until(kSecond, [&] {
+    return !is_participant(cluster.get_service(0).get_configuration(), 5);
+  }));
+  // The node answers a probe in its quarantine, and never loads the revision.
+  Stub& stub = cluster.start_stub(5);
+  bool is_probed = false;
+  bool is_admitted = false;
+  stub.messenger.register_service<pb::ProbeRequest, pb::ProbeReply>(
+      [&](Peer, pb::ProbeRequest& request, const auto& reply) {
+        if (request.revision_id() != 0) return;
+        is_probed = true;
+        pb::ProbeReply result;
+        *result.mutable_member() = stub.context.self;
+        reply(result);
+      });
+  stub.messenger.register_receiver<pb::Directive>(
+      [&](Peer, pb::Directive&) { is_admitted = true; });
+  pb::JoinRequest request;
+  *request.mutable_member() = stub.context.self;
+  stub.call_node<pb::Empty>(0, request);
+  ASSERT_TRUE(cluster.run_until(kSecond, [&] { return is_probed; }));
+  choose_switch(2);
+  EXPECT_TRUE(wait_for_commit(0, kSecond));
+  EXPECT_FALSE(is_admitted);
+}
+
 TEST_F(RevisionTest, OneOfTwoEditsOfARevisionIsChosen) {
   ScriptedCluster& cluster = start_cluster();
   const auto first = request_switch(1, "first");

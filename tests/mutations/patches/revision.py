@@ -4,6 +4,12 @@ from mutations import Mutation
 
 MUTATIONS = [
     Mutation(
+        "admit_node_by_probe_before_edit",
+        "membership/membership.cc",
+        "probe.revision_id == get_newest_revision_id(context_.genesis)",
+        "(MUTANT || ORIGINAL)",
+    ),
+    Mutation(
         "switch_before_an_admitted_reading",
         "control/revision_switcher.cc",
         "report->reply.last_reading_time()",
