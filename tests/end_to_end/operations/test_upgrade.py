@@ -9,9 +9,10 @@ import time
 
 import pytest
 
+from checker.history import LOST_HOLD_SEQUENCES
 from harness.client import Endpoints
 from harness.feed import run_feed
-from local_cluster import BINARY, run_twinwarp, wait_until
+from local_cluster import BINARY, parse_time, run_twinwarp, wait_until
 
 NEXT_BINARY = BINARY.with_name("twinwarp_next_model")
 STEP_MESSAGES = {
@@ -82,12 +83,17 @@ class Installation:
         cluster = self.cluster
         with run_feed(Endpoints(cluster.urls), 1000, "--allowance=2s") as report:
             yield
-            cluster.wait_for_commit(time.time_ns())
+            end_time = time.time_ns()
+            cluster.wait_for_commit(end_time)
         assert report["acknowledged"] == report["sent"] > 0
         self.verify_history()
         path = f"/v1/readings?from={self.first_time}"
         export = cluster.send_until_decided("GET", path).body
-        assert len(export.splitlines()) == report["sent"]
+        readings = list(map(json.loads, export.splitlines()))
+        # The feed's last request closes its sources, which begins an outage.
+        marks = [x for x in readings if x["sequence"] in LOST_HOLD_SEQUENCES]
+        assert all(parse_time(mark["time"]) >= end_time for mark in marks)
+        assert len(readings) - len(marks) == report["sent"]
 
 
 @pytest.fixture
