@@ -3,8 +3,10 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
+#include "api/access/area_limit.h"
 #include "api/orders/json_body.h"
 #include "api/orders/order_list.h"
+#include "api/orders/repetition_query.h"
 #include "api/orders/table_memory.h"
 #include "api/routes.h"
 #include "base/record_codec.h"
@@ -22,6 +24,7 @@ constexpr std::size_t kMaxOrderBodyBytes = 4 << 20;
 struct SourceHistory {
   ObjectIndex source = 0;
   std::uint32_t modulus = 0;
+  bool has_stated_cycles = false;
   std::uint64_t suppressed_count = 0;
 };
 
@@ -38,6 +41,7 @@ std::string collect_orders(const PlantVersion& version,
     const auto history =
         plant::StateView(state.bytes).copy_record<plant::OrderHistoryRecord>();
     append_record(histories, SourceHistory{state.object, history.get_modulus(),
+                                           history.has_stated_cycles(),
                                            history.suppressed_count});
   }
   std::string result;
@@ -47,13 +51,16 @@ std::string collect_orders(const PlantVersion& version,
 }
 
 json describe_order(const plant::PlantDefinition& plant,
-                    const SourceOrder& entry, std::uint32_t modulus) {
+                    const SourceOrder& entry, const SourceHistory& history) {
   const plant::Order& order = entry.order;
-  json result = {{"id", order.id.format_text()},
-                 {"sequence", order.sequence - order.cycle_index * modulus},
-                 {"source", plant.objects[entry.source].name},
-                 {"status", plant::kOrderStatusNames.at(
-                                static_cast<std::size_t>(order.status))}};
+  json result = {
+      {"id", order.id.format_text()},
+      {"sequence", order.sequence - order.cycle_index * history.modulus},
+      {"source", plant.objects[entry.source].name},
+      {"status",
+       plant::kOrderStatusNames.at(static_cast<std::size_t>(order.status))}};
+  if (history.has_stated_cycles)
+    result["sequence_cycle"] = std::uint64_t{order.cycle_index};
   if (order.variant != plant::kNoAttribute) {
     result["variant"] = plant.variants.at(order.variant);
   }
@@ -73,13 +80,13 @@ json describe_order(const plant::PlantDefinition& plant,
 
 HttpResponse render_orders(const PlantAnswer& answer) {
   std::vector<SourceOrder> entries;
-  std::map<std::uint64_t, std::uint32_t> moduli;
+  std::map<std::uint64_t, SourceHistory> histories;
   std::uint64_t suppressed_count = 0;
   for (std::string_view result : answer.results) {
     if (result.empty()) continue;
     for (const auto& history :
          decode_array<SourceHistory>(consume_sized_bytes(result))) {
-      moduli[history.source] = history.modulus;
+      histories[history.source] = history;
       suppressed_count += history.suppressed_count;
     }
     while (!result.empty())
@@ -91,7 +98,7 @@ HttpResponse render_orders(const PlantAnswer& answer) {
   JsonListWriter orders;
   for (const SourceOrder& entry : entries) {
     orders.append_entry(describe_order(answer.plant->get_definition(), entry,
-                                       moduli[entry.source]));
+                                       histories[entry.source]));
   }
   json fields = describe_consistency(answer);
   if (suppressed_count > 0) fields["suppressed_count"] = suppressed_count;
@@ -101,6 +108,7 @@ HttpResponse render_orders(const PlantAnswer& answer) {
 struct ConvertedOrders {
   std::vector<Reading> readings;
   std::vector<std::uint32_t> indexes;
+  PlantQuery repetition_query;
 };
 
 absl::StatusOr<ConvertedOrders> convert_order_request(
@@ -117,7 +125,43 @@ absl::StatusOr<ConvertedOrders> convert_order_request(
   TWINWARP_ASSIGN_OR_RETURN(
       orders.readings,
       plant::convert_orders(plant, body["orders"], 0, &orders.indexes));
+  orders.repetition_query = create_repetition_query(plant, orders.readings);
   return orders;
+}
+
+Responder add_repeated_count(const Responder& responder, std::uint32_t count) {
+  if (count == 0) return responder;
+  return Responder(
+      [responder, count](HttpResponse response) {
+        if (response.status == 200)
+          response.body.insert(1,
+                               fmt::format(R"("repeated_count":{},)", count));
+        responder.send_response(std::move(response));
+      },
+      *responder.get_client());
+}
+
+void submit_unambiguous_orders(ApiContext& context,
+                               const SharedPlantVersion& version,
+                               const Responder& responder,
+                               const Quota::Reservation& reservation,
+                               ConvertedOrders orders) {
+  // The check's error describes the orders of the source.
+  if (const absl::Status status =
+          check_area_limit(responder.get_client()->token,
+                           version->get_definition(), orders.readings);
+      !status.ok()) {
+    return responder.send_error(status);
+  }
+  PlantQuery query = std::move(orders.repetition_query);
+  query_repetitions(
+      context, responder, std::move(query),
+      responder.on_result<std::uint32_t>(
+          [&context, version, responder, reservation,
+           orders = std::move(orders)](std::uint32_t repeated_count) {
+            submit_orders(context, version, orders.readings, orders.indexes,
+                          add_repeated_count(responder, repeated_count));
+          }));
 }
 
 absl::Status post_orders(ApiContext& context,
@@ -136,10 +180,8 @@ absl::Status post_orders(ApiContext& context,
               return convert_order_request(version->get_definition(), body);
             },
             responder.on_result<ConvertedOrders>(
-                [&context, responder, version](ConvertedOrders orders) {
-                  submit_orders(context, version, std::move(orders.readings),
-                                std::move(orders.indexes), responder);
-                }));
+                std::bind_front(submit_unambiguous_orders, std::ref(context),
+                                version, responder, reservation)));
       };
   load_plant_version(context, now + kDefaultChangeDelay,
                      responder.on_result<SharedPlantVersion>(convert_body));
@@ -149,6 +191,7 @@ absl::Status post_orders(ApiContext& context,
 }  // namespace
 
 void add_order_routes(ApiContext& context) {
+  register_repetition_function(context);
   add_whole_plant_route(context, "orders", collect_orders, render_orders);
   context.router.add_route(
       {.method = "POST",

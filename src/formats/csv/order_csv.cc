@@ -28,6 +28,7 @@ std::map<std::string, std::size_t> find_order_columns(const CsvHeader& header) {
                     "order_no", "body", "order"});
   add_column("sequence",
              {"sequence", "sequence_number", "sequence_no", "seq", "seq_no"});
+  add_column("sequence_cycle", {"sequence_cycle"});
   add_column("variant", {"variant", "model"});
   add_column("color", {"color", "colour"});
   if (const auto due = DueColumn::find_column(header)) columns["due"] = *due;
@@ -64,7 +65,7 @@ absl::Status check_other_columns(
 
 absl::StatusOr<nlohmann::json> convert_order_cell(const std::string& field,
                                                   const std::string& cell) {
-  if (field == "sequence") {
+  if (field == "sequence" || field == "sequence_cycle") {
     if (const auto sequence = parse_integer_cell(cell)) {
       return nlohmann::json(*sequence);
     }

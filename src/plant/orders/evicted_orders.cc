@@ -12,10 +12,15 @@ static_assert(kFingerprintPageCount ==
 static_assert(kEvictedOrderCount % kFingerprintsPerPage == 0 &&
               kFingerprintsPerPage < OrderFingerprintRecord::kCapacity);
 
+// An entry is the high bits of a fingerprint, the variant and the color.
+// One of model version 5 or earlier is a whole fingerprint.
+constexpr int kAttributeBitCount = 16;
+
 std::uint64_t compute_order_fingerprint(const PartId& id,
                                         std::uint32_t sequence) {
   return std::max<std::uint64_t>(
-      draw_random_bits(id.high, sequence, Purpose::kRouting, id.low), 1);
+      draw_random_bits(id.high, sequence, Purpose::kRouting, id.low),
+      1 << kAttributeBitCount);
 }
 
 // Returns the entry that has `fingerprint`, or else the empty one that would
@@ -25,19 +30,30 @@ const std::uint64_t* find_fingerprint_entry(const OrderFingerprintRecord& page,
   for (std::uint64_t index = fingerprint;; ++index) {
     const std::uint64_t& entry =
         page.fingerprints[index % OrderFingerprintRecord::kCapacity];
-    if (entry == 0 || entry == fingerprint) return &entry;
+    if (entry == 0 || (entry ^ fingerprint) >> kAttributeBitCount == 0)
+      return &entry;
   }
 }
 
 }  // namespace
 
-bool has_order_fingerprint(const StateView& state, const PartId& id,
-                           std::uint32_t sequence) {
+std::optional<Order> find_evicted_order(const StateView& state,
+                                        const PartId& id,
+                                        std::uint32_t sequence) {
   const std::uint64_t fingerprint = compute_order_fingerprint(id, sequence);
-  return state.search_records<OrderFingerprintRecord>(
-             [&](std::uint32_t, const OrderFingerprintRecord& page) {
-               return *find_fingerprint_entry(page, fingerprint) != 0;
-             }) != nullptr;
+  std::uint64_t entry = 0;
+  state.search_records<OrderFingerprintRecord>(
+      [&](std::uint32_t, const OrderFingerprintRecord& page) {
+        entry = *find_fingerprint_entry(page, fingerprint);
+        return entry != 0;
+      });
+  if (entry == 0) return std::nullopt;
+  Order order = {.id = id, .sequence = sequence};
+  if (entry != fingerprint) {
+    order.variant = static_cast<std::uint8_t>(entry >> 8);
+    order.color = static_cast<std::uint8_t>(entry);
+  }
+  return order;
 }
 
 bool is_sequence_forgotten(const StateView& state, std::uint32_t sequence) {
@@ -48,7 +64,9 @@ bool is_sequence_forgotten(const StateView& state, std::uint32_t sequence) {
              std::ranges::min(history.pages, {}, &SequenceRange::min).min;
 }
 
-void add_order_fingerprint(Step& step, PartId id, std::uint32_t sequence) {
+void add_order_fingerprint(Step& step, Order order) {
+  const PartId id = order.id;
+  const std::uint32_t sequence = order.sequence;
   if (has_order_fingerprint(step.get_view(), id, sequence)) return;
   const std::uint64_t count =
       step.upsert_record<OrderFingerprintCountRecord>().added_count++;
@@ -64,7 +82,8 @@ void add_order_fingerprint(Step& step, PartId id, std::uint32_t sequence) {
   const std::uint64_t fingerprint = compute_order_fingerprint(id, sequence);
   step.modify_record(find_fingerprint_entry(
       *step.get_view().find_record<OrderFingerprintRecord>(key), fingerprint)) =
-      fingerprint;
+      fingerprint >> kAttributeBitCount << kAttributeBitCount |
+      order.variant << 8 | order.color;
 }
 
 }  // namespace twinwarp::plant

@@ -33,10 +33,14 @@ struct OrderHistoryRecord {
 
   // Returns 0 unless the sequence wraps.
   std::uint32_t get_modulus() const {
+    if (has_stated_cycles())
+      return kWrappingSequences[stated_limit_number - 1] + 1;
     return std::ranges::count(kWrappingSequences, max_received_sequence) > 0
                ? max_received_sequence + 1
                : 0;
   }
+
+  bool has_stated_cycles() const { return stated_limit_number != 0; }
 
   bool has_wrapped() const {
     return get_modulus() != 0 && max_sequence > max_received_sequence;
@@ -46,7 +50,10 @@ struct OrderHistoryRecord {
   std::uint32_t max_received_sequence = 0;
   std::uint32_t max_sequence = 0;
   std::uint32_t last_isolated_sequence = 0;
-  std::uint32_t padding = 0;
+  // Once an order has stated its cycle: the position in kWrappingSequences,
+  // from 1, that gives the modulus, and the highest stated cycle.
+  std::uint16_t stated_limit_number = 0;
+  std::uint16_t last_stated_cycle = 0;
   // The orders that were ignored because of their fingerprints.
   std::uint64_t suppressed_count = 0;
   // Of the orders whose fingerprints are deleted, and of each page.

@@ -23,8 +23,9 @@ using Json = nlohmann::json;
 
 // The next value marks the reading of a lost hold.
 constexpr std::uint32_t kMaxOrderSequence = 0xfffffffe;
-constexpr std::array<std::string_view, 7> kOrderFields = {
-    "id", "sequence", "variant", "color", "source", "cancel", "due"};
+constexpr std::array<std::string_view, 8> kOrderFields = {
+    "id",     "sequence", "variant", "color",
+    "source", "cancel",   "due",     "sequence_cycle"};
 
 bool parse_attribute(const std::string& text, std::size_t count,
                      std::uint8_t& attribute) {
@@ -76,6 +77,10 @@ std::string get_order_id(const Json& order) {
 
 // Removes its letter from `text`.
 RequestExtent consume_request_extent(std::string& text) {
+  if (text.ends_with('S')) {
+    text.pop_back();
+    return {.has_stated_cycle = true};
+  }
   for (std::size_t index = 0; index < kWrappingSequences.size(); ++index) {
     for (const char base : {'a', 'A', 'E'}) {
       if (!text.ends_with(static_cast<char>(base + index))) continue;
@@ -138,6 +143,8 @@ class OrderConverter {
           "sequence", sequence,
           fmt::format("must be an integer from 0 to {}", kMaxOrderSequence));
     }
+    TWINWARP_ASSIGN_OR_RETURN(const std::uint32_t logged_sequence,
+                              add_stated_cycle(order, sequence));
     TWINWARP_ASSIGN_OR_RETURN(
         const std::string variant,
         format_attribute(order, "variant", plant_.variants));
@@ -147,12 +154,14 @@ class OrderConverter {
       if (calendar_ == nullptr) calendar_ = &get_main_calendar(plant_);
       TWINWARP_ASSIGN_OR_RETURN(const std::uint32_t seconds,
                                 parse_due_seconds(*calendar_, due));
-      due_values_[{source, sequence.get<std::uint32_t>()}] =
+      due_values_[{source, logged_sequence}] =
           fmt::format("{} {:x}", id, seconds);
     }
     const auto [entry, is_unique] = values_.try_emplace(
-        {source, sequence.get<std::uint32_t>()},
-        IndexedText{fmt::format("{} {} {}", id, variant, color), index});
+        {source, logged_sequence},
+        IndexedText{fmt::format("{} {} {}{}", id, variant, color,
+                                has_cycles_ == true ? "S" : ""),
+                    index});
     if (is_unique) return absl::OkStatus();
     return create_field_error(
         "sequence", sequence,
@@ -162,7 +171,8 @@ class OrderConverter {
   }
 
   std::vector<Reading> take_readings(std::vector<std::uint32_t>* indexes) {
-    for (auto first = values_.begin(); first != values_.end();) {
+    for (auto first = values_.begin();
+         has_cycles_ != true && first != values_.end();) {
       const auto end = values_.lower_bound({first->first.first + 1, 0});
       append_request_extents(std::exchange(first, end), end);
     }
@@ -220,6 +230,29 @@ class OrderConverter {
     }
   }
 
+  // Returns the Reading::sequence of `order`.
+  absl::StatusOr<std::uint32_t> add_stated_cycle(const Json& order,
+                                                 std::uint32_t sequence) {
+    const Json cycle = order.value("sequence_cycle", Json());
+    const bool has_cycle = !cycle.is_null();
+    if (std::exchange(has_cycles_, has_cycle) == !has_cycle) {
+      return create_field_error(
+          "sequence_cycle", cycle,
+          "must be given for all orders of a request, or for none");
+    }
+    if (!has_cycle) return sequence;
+    if (!cycle.is_number_integer() ||
+        cycle.get<std::uint64_t>() > kMaxStatedCycle ||
+        sequence >= kStatedCycleStride) {
+      return create_field_error(
+          "sequence_cycle", cycle,
+          fmt::format(
+              "must be an integer from 0 to {}, with a sequence below {}",
+              kMaxStatedCycle, kStatedCycleStride));
+    }
+    return cycle.get<std::uint32_t>() * kStatedCycleStride + sequence;
+  }
+
   absl::StatusOr<ObjectIndex> select_source(const Json& order) const {
     const Json name = order.value("source", Json());
     if (name.is_null()) {
@@ -263,6 +296,8 @@ class OrderConverter {
   std::set<std::pair<ObjectIndex, std::string>> ids_;
   std::map<OrderKey, IndexedText> values_;
   std::map<OrderKey, std::string> due_values_;
+  // Whether the orders have a sequence_cycle; empty before the first.
+  std::optional<bool> has_cycles_;
   // Null until an order has a due time.
   const Calendar* calendar_ = nullptr;
   std::vector<std::pair<ObjectIndex, IndexedText>> cancellations_;

@@ -4,7 +4,8 @@
 // number as Reading::sequence. Its value is "ID VARIANT COLOR", with an index
 // or "-" for each attribute, or only "ID" for a cancellation. A letter after
 // COLOR is the RequestExtent: the index of `limit` in kWrappingSequences from
-// "a", from "A" if `wraps`, or from "E" if also `is_limit_isolated`. Its due
+// "a", from "A" if `wraps`, or from "E" if also `is_limit_isolated`; "S" is
+// `has_stated_cycle`. Its due
 // time is a reading of SOURCE:due with the same time and sequence number, and
 // the value "ID SECONDS", with the Unix time in hexadecimal.
 
@@ -29,6 +30,11 @@ inline constexpr std::array<std::uint32_t, 4> kWrappingSequences = {
 // only puts its order last, and neither starts nor ends the wrapping.
 inline constexpr std::uint32_t kMaxSequenceStep = 100;
 
+// With a stated cycle, Reading::sequence is the cycle times this, plus the
+// order's sequence.
+inline constexpr std::uint32_t kStatedCycleStride = 100000;
+inline constexpr std::uint32_t kMaxStatedCycle = 40000;
+
 constexpr bool are_sequences_adjacent(std::uint32_t left, std::uint32_t right) {
   return left != right &&
          (left < right ? right - left : left - right) <= kMaxSequenceStep;
@@ -44,6 +50,8 @@ struct RequestExtent {
   bool wraps = false;
   // Only an earlier request can have approached `limit`; see kMaxSequenceStep.
   bool is_limit_isolated = false;
+  // The request says in which cycle each order is; the fields above are unset.
+  bool has_stated_cycle = false;
 };
 
 struct OrderChange {
@@ -70,9 +78,9 @@ absl::StatusOr<OrderChange> parse_order_value(const PlantDefinition& plant,
                                               std::string_view text);
 
 // Converts an array of {"id", "sequence", "variant"?, "color"?, "source"?,
-// "due"?} and {"id", "cancel": true, "source"?} to readings at `time`. An error
-// names the order, the field and the value. `indexes` receives the index in
-// `orders` of each reading.
+// "due"?, "sequence_cycle"?} and {"id", "cancel": true, "source"?} to readings
+// at `time`. An error names the order, the field and the value. `indexes`
+// receives the index in `orders` of each reading.
 absl::StatusOr<std::vector<Reading>> convert_orders(
     const PlantDefinition& plant, const nlohmann::json& orders, Time time,
     std::vector<std::uint32_t>* indexes = nullptr);

@@ -117,7 +117,7 @@ bool admit_order(Step& step, const OrderChange& change) {
     const Order oldest = table.find_oldest_ended_order().value();
     table.erase_order(oldest.id);
     if (oldest.status != OrderStatus::kRejected)
-      add_order_fingerprint(step, oldest.id, oldest.sequence);
+      add_order_fingerprint(step, oldest);
   }
   return true;
 }
@@ -130,7 +130,7 @@ void upsert_order(Step& step, const OrderChange& change) {
   // one.
   if (order.status == OrderStatus::kStarted &&
       order.sequence != change.sequence)
-    add_order_fingerprint(step, change.id, change.sequence);
+    add_order_fingerprint(step, {.id = change.id, .sequence = change.sequence});
   if (order.status != OrderStatus::kStarted &&
       (!former || order.sequence != change.sequence)) {
     const bool is_rejected =
@@ -225,7 +225,8 @@ void correct_attributes(Step& step, const Part& ordered) {
 void apply_order_change(Step& step, const OrderChange& change) {
   step.set_tracking_flag(kHasOrders, true);
   if (!change.is_cancelled) {
-    upsert_order(step, unwrap_sequence(step, change));
+    if (const auto unwrapped = unwrap_sequence(step, change))
+      upsert_order(step, *unwrapped);
   } else if (const auto order = OrderTable(step).find_order(change.id);
              order && order->status != OrderStatus::kStarted) {
     OrderTable(step).erase_order(change.id);

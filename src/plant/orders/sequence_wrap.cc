@@ -15,19 +15,12 @@ namespace {
 // That of the highest of kWrappingSequences.
 constexpr std::size_t kMaxJobNumberDigitCount = 5;
 
-// Whether `id` may wrap with the sequence, unlike a VIN.
-bool is_job_number(const PartId& id) {
-  const std::string text = id.format_text();
-  return text.size() - (text.find_last_not_of("0123456789") + 1) <=
-         kMaxJobNumberDigitCount;
-}
-
 bool is_sequence_isolated(const OrderHistoryRecord& history,
                           std::uint32_t sequence) {
+  if (history.has_wrapped()) return sequence > history.max_received_sequence;
   return sequence >
              std::uint64_t{history.max_received_sequence} + kMaxSequenceStep &&
-         (history.has_wrapped() ||
-          !are_sequences_adjacent(sequence, history.last_isolated_sequence));
+         !are_sequences_adjacent(sequence, history.last_isolated_sequence);
 }
 
 void record_sequence(OrderHistoryRecord& history, std::uint32_t sequence) {
@@ -132,9 +125,66 @@ std::uint32_t assign_cycle(Step& step, const OrderHistoryRecord& history,
   return cycle_index;
 }
 
+// Once a source has got a stated cycle, it infers none.
+std::optional<OrderChange> apply_stated_cycle(Step& step, OrderChange change) {
+  auto history = step.get_view().copy_record<OrderHistoryRecord>();
+  if (!history.has_stated_cycles()) {
+    // Stored orders keep their sequences.
+    const std::uint32_t limit = history.has_wrapped()
+                                    ? history.max_received_sequence
+                                    : kWrappingSequences.back();
+    history.stated_limit_number = std::ranges::find(kWrappingSequences, limit) -
+                                  kWrappingSequences.begin() + 1;
+  }
+  const std::uint32_t modulus = history.get_modulus();
+  const std::optional<Order> former = OrderTable(step).find_order(change.id);
+  if (change.extent.has_stated_cycle) {
+    change.cycle_index = change.sequence / kStatedCycleStride;
+    change.sequence %= kStatedCycleStride;
+    history.last_stated_cycle =
+        std::max<std::uint32_t>(history.last_stated_cycle, change.cycle_index);
+  } else {
+    const bool is_known =
+        former &&
+        former->sequence == change.sequence + former->cycle_index * modulus;
+    change.cycle_index = std::min<std::uint32_t>(
+        is_known ? former->cycle_index : history.last_stated_cycle,
+        (std::numeric_limits<std::uint32_t>::max() - change.sequence) /
+            modulus);
+  }
+  history.max_received_sequence = std::max(
+      history.max_received_sequence, std::min(change.sequence, modulus - 1));
+  if (change.sequence < modulus)
+    history.max_sequence = std::max(
+        history.max_sequence, change.sequence + change.cycle_index * modulus);
+  change.sequence += change.cycle_index * modulus;
+  step.upsert_record<OrderHistoryRecord>() = history;
+  if (!former || !change.extent.has_stated_cycle) return change;
+  if (former->cycle_index > change.cycle_index &&
+      has_order_fingerprint(step.get_view(), change.id, change.sequence)) {
+    ++step.upsert_record<OrderHistoryRecord>().suppressed_count;
+    return std::nullopt;
+  }
+  if (former->cycle_index < change.cycle_index && is_job_number(change.id) &&
+      former->status != OrderStatus::kPlanned) {
+    OrderTable(step).erase_order(change.id);
+    add_order_fingerprint(step, *former);
+  }
+  return change;
+}
+
 }  // namespace
 
-OrderChange unwrap_sequence(Step& step, OrderChange change) {
+bool is_job_number(const PartId& id) {
+  const std::string text = id.format_text();
+  return text.size() - (text.find_last_not_of("0123456789") + 1) <=
+         kMaxJobNumberDigitCount;
+}
+
+std::optional<OrderChange> unwrap_sequence(Step& step, OrderChange change) {
+  if (change.extent.has_stated_cycle ||
+      step.get_view().copy_record<OrderHistoryRecord>().has_stated_cycles())
+    return apply_stated_cycle(step, change);
   OrderHistoryRecord history = compute_order_history(step.get_view(), change);
   if (const std::uint32_t modulus = history.get_modulus(); modulus != 0) {
     const bool is_isolated = change.sequence >= modulus;

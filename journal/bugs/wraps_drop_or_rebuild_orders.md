@@ -1,0 +1,24 @@
+# Wrapping job numbers dropped or rebuilt orders silently
+
+- **Found by** model-run tests of the known limits.
+
+| Trigger | Result, with status 200 |
+|---|---|
+| Two sources share the sequence, or the MES skips 9,999 | 0 of the next 1,000 orders were built |
+| One order has 10,050 after a wrap | The same |
+| The first page of a plan 0 to 9,999 is resent | 1,000 of 1,000 were built again |
+
+- **Cause.** A wrap was inferred from the highest value alone, one order at a time, and a nearby higher value ended it.
+- **Two inputs that are equal.** `J0000,0` to `J0999,999` after a built plan is (a) its first page again, or (b) the next cycle. With other variants it is
+  (a) a correction of started orders, or (b) the next cycle.
+- **Fix.** An order may state its `sequence_cycle`, after which its source infers none. A source that has wrapped keeps its modulus. Before it logs a request with
+  job numbers, the node applies it to a copy of the committed source, with the model's own code, and compares the attributes of the orders that it names with those
+  of the ended ones. If they contradict what the source would do, or cannot tell near a usual limit, the answer is 409. Fingerprints keep 48 bits of their hash, and
+  the attributes in the rest.
+- **Tests.** `RepetitionCheckTest`, `AnyModulusTest` and `test_ambiguous_job_numbers_need_their_cycle`.
+- **Rejected.** Deciding in the model: it sees one order at a time, and half of all new orders have the former variant. A declared modulus: it does not tell (a) from (b).
+  A flag "new": a retry would build the orders again. Dropping orders whose attributes are all equal: a leveled schedule repeats its pattern in each cycle.
+- **Cost.** A request with job numbers and no `sequence_cycle` makes one committed query, which copies the source's state; not measured.
+- **Left.** After a plan that has reached a usual limit, a page without attributes is taken for the next cycle, as documented. Refusing it would stop every MES that
+  relies on that wrap; it has an expected failure. With another modulus and no attributes, the next cycle is ignored, and only `repeated_count` says so.
+  Fingerprints from before version 6 have no attributes.

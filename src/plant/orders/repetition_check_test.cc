@@ -1,0 +1,151 @@
+#include "plant/orders/repetition_check.h"
+
+#include <gtest/gtest-spi.h>
+#include <gtest/gtest.h>
+
+#include "plant/orders/orders.h"
+#include "plant/testing/test_plant.h"
+
+namespace twinwarp::plant {
+namespace {
+
+using Doubt = RepetitionVerdict::Doubt;
+
+class RepetitionCheckTest : public testing::Test {
+ protected:
+  // Returns the job numbers from `first` to `end - 1`. Each `variant_seed` but
+  // 0 gives them its own variants.
+  static nlohmann::json create_jobs(int first, int end, unsigned variant_seed,
+                                    std::optional<int> cycle = std::nullopt) {
+    nlohmann::json orders;
+    for (int number = first; number < end; ++number) {
+      nlohmann::json& order = orders.emplace_back();
+      order = {{"id", fmt::format("J{}", number)}, {"sequence", number}};
+      if (variant_seed != 0)
+        order["variant"] =
+            derive_random_bits(variant_seed, number) % 2 == 0 ? "suv" : "van";
+      if (cycle) order["sequence_cycle"] = *cycle;
+    }
+    return orders;
+  }
+
+  // Returns how many of `orders` are built.
+  int build_jobs(const nlohmann::json& orders) {
+    plant_.add_changes(nlohmann::json{{"orders", orders}}.dump());
+    const std::string state =
+        plant_.run_until(time_ += kMillisecond).get_bytes("in");
+    int count = 0;
+    visit_orders(StateView(state), [&](const Order& order) {
+      count += order.status == OrderStatus::kPlanned ? 1 : 0;
+    });
+    plant_.run_until(time_ += count * kSecond);
+    return count;
+  }
+
+  // Sends them in pages, so that the source evicts the first ones.
+  int build_cycle(int end, unsigned variant_seed,
+                  std::optional<int> cycle = std::nullopt) {
+    int count = 0;
+    for (int first = 0; first < end; first += 1000)
+      count += build_jobs(
+          create_jobs(first, std::min(first + 1000, end), variant_seed, cycle));
+    return count;
+  }
+
+  RepetitionVerdict check_jobs(const nlohmann::json& orders) const {
+    const PlantDefinition& definition = plant_.get_definition();
+    std::vector<OrderChange> changes;
+    for (const Reading& reading :
+         unwrap_result(convert_orders(definition, orders, 0))) {
+      changes.push_back(unwrap_result(
+          parse_order_value(definition, reading.value.get_string())));
+      changes.back().sequence = reading.sequence;
+    }
+    return check_repetitions(
+        {unwrap_result(parse_plant(file_)), 1, Mode::kLive}, 0,
+        plant_.get_bytes("in"), kTestStartTime + time_, changes);
+  }
+
+  const std::string file_ = format_plant_file(
+      R"({"name":"in","type":"source","interval":"1s","next":"out"},
+         {"name":"out","type":"sink"})",
+      "", R"("variants":{"suv":1,"van":1},)");
+  TestPlant plant_{file_};
+  Duration time_ = 0;
+};
+
+TEST_F(RepetitionCheckTest, AttributesTellAResentPageFromTheNextCycle) {
+  ASSERT_EQ(build_cycle(10000, 1), 10000);
+  const RepetitionVerdict verdict = check_jobs(create_jobs(0, 1000, 1));
+  EXPECT_EQ(verdict.doubt, Doubt::kLooksRepeated);
+  EXPECT_EQ(verdict.doubtful_count, 1000);
+  EXPECT_EQ(check_jobs(create_jobs(0, 1000, 2)).doubt, Doubt::kNone);
+  // A few new orders may have the former attributes by chance.
+  EXPECT_EQ(check_jobs(create_jobs(0, 3, 1)).doubt, Doubt::kNone);
+}
+
+TEST_F(RepetitionCheckTest, RetryOfTheNextCycleIsARepetition) {
+  ASSERT_EQ(build_cycle(10000, 1), 10000);
+  ASSERT_EQ(build_jobs(create_jobs(0, 1000, 2)), 1000);
+  const RepetitionVerdict verdict = check_jobs(create_jobs(0, 1000, 2));
+  EXPECT_EQ(verdict.doubt, Doubt::kNone);
+  EXPECT_EQ(verdict.repeated_count, 1000);
+}
+
+TEST_F(RepetitionCheckTest, SkippedLimitLeavesTheNextCycleInDoubt) {
+  ASSERT_EQ(build_cycle(9999, 0), 9999);
+  EXPECT_EQ(check_jobs(create_jobs(0, 1000, 0)).doubt, Doubt::kLooksNew);
+  EXPECT_EQ(check_jobs(create_jobs(0, 9999, 0)).doubt, Doubt::kNone);
+  EXPECT_EQ(check_jobs(create_jobs(9000, 9999, 0)).doubt, Doubt::kNone);
+}
+
+class AnyModulusTest : public RepetitionCheckTest,
+                       public testing::WithParamInterface<int> {};
+INSTANTIATE_TEST_SUITE_P(Moduli, AnyModulusTest,
+                         testing::Values(256, 1000, 12000));
+
+TEST_P(AnyModulusTest, OtherAttributesNeedAStatedCycle) {
+  const int modulus = GetParam();
+  ASSERT_EQ(build_cycle(modulus, 1), modulus);
+  EXPECT_EQ(check_jobs(create_jobs(0, 100, 1)).doubt, Doubt::kNone);
+  EXPECT_EQ(check_jobs(create_jobs(0, 100, 0)).repeated_count, 100);
+  const RepetitionVerdict verdict = check_jobs(create_jobs(0, 100, 2));
+  EXPECT_EQ(verdict.doubt, Doubt::kLooksNew);
+  EXPECT_EQ(verdict.cycle_index, 0);
+
+  EXPECT_EQ(build_cycle(modulus, 2, 0), 0);
+  for (const int cycle : {1, 2}) {
+    EXPECT_EQ(build_cycle(modulus, 2, cycle), modulus);
+    EXPECT_EQ(build_cycle(modulus, 2, cycle), 0);
+    EXPECT_EQ(build_cycle(modulus, 2, cycle - 1), 0);
+  }
+}
+
+TEST_F(RepetitionCheckTest, StatedCyclesContinueInferredOnes) {
+  ASSERT_EQ(build_cycle(10000, 1), 10000);
+  ASSERT_EQ(build_cycle(10000, 2), 10000);
+  const RepetitionVerdict verdict = check_jobs(create_jobs(0, 1000, 2));
+  ASSERT_EQ(verdict.doubt, Doubt::kLooksRepeated);
+  ASSERT_EQ(verdict.cycle_index, 1);
+  EXPECT_EQ(build_cycle(10000, 2, 1), 0);
+  EXPECT_EQ(build_cycle(10000, 2, 2), 10000);
+}
+
+TEST_F(RepetitionCheckTest, SequenceKeepsWrappingAfterANearbyHigherValue) {
+  ASSERT_EQ(build_cycle(10000, 0), 10000);
+  ASSERT_EQ(build_cycle(1000, 0), 1000);
+  ASSERT_EQ(build_jobs(create_jobs(10050, 10051, 0)), 1);
+  EXPECT_EQ(build_jobs(create_jobs(1000, 2000, 0)), 1000);
+}
+
+// Known issue: A resent page of job numbers without attributes is built again.
+TEST_F(RepetitionCheckTest, PlanThatEndsAtALimitIsResentInSeveralRequests) {
+  ASSERT_EQ(build_cycle(10000, 0), 10000);
+  const bool is_refused =
+      check_jobs(create_jobs(0, 1000, 0)).doubt != Doubt::kNone;
+  const int rebuilt_count = is_refused ? 0 : build_cycle(10000, 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(rebuilt_count, 0), "rebuilt_count");
+}
+
+}  // namespace
+}  // namespace twinwarp::plant
