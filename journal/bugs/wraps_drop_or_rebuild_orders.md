@@ -15,7 +15,10 @@
   job numbers, the node applies it to a copy of the committed source, with the model's own code, and compares the attributes of the orders that it names with those
   of the ended ones. If they contradict what the source would do, or cannot tell near a usual limit, the answer is 409. Fingerprints keep 48 bits of their hash, and
   the attributes in the rest.
-- **Tests.** `RepetitionCheckTest`, `AnyModulusTest` and `test_ambiguous_job_numbers_need_their_cycle`.
+- **Found by the fix's test.** The directory remembers departures for 7 days, up to 256 for each object, and took the last cycle's body for that of the new order.
+  So a plant of over about 40 objects built no order of its next cycle, even at a usual limit. All earlier tests had two or three objects. A departure
+  no longer completes an order whose ID the previous cycle had.
+- **Tests.** `RepetitionCheckTest`, `ReusedJobNumberTest`, `AnyModulusTest` and `test_ambiguous_job_numbers_need_their_cycle`.
 - **Rejected.** Deciding in the model: it sees one order at a time, and half of all new orders have the former variant. A declared modulus: it does not tell (a) from (b).
   A flag "new": a retry would build the orders again. Dropping orders whose attributes are all equal: a leveled schedule repeats its pattern in each cycle.
 - **Cost.** A request with job numbers and no `sequence_cycle` makes one committed query, which copies the source's state; not measured.

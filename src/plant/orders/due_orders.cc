@@ -7,6 +7,7 @@
 #include "plant/definition/flow_graph.h"
 #include "plant/orders/orders.h"
 #include "plant/orders/provisional_range.h"
+#include "plant/orders/sequence_wrap.h"
 #include "plant/state/held_parts.h"
 #include "plant/tracking/tracking_records.h"
 
@@ -25,7 +26,9 @@ struct DueEvidence {
   enum Kind : std::uint64_t {
     // Its order has a due time, and had not started at the fork.
     kPlannedOrder,
-    // Likewise, but it had started.
+    // Likewise, and an earlier body has had its ID.
+    kReusedOrder,
+    // Like kPlannedOrder, but it had started.
     kStartedOrder,
     // Likewise, and no reader has sighted its body, which started as `body`.
     kUnreadOrder,
@@ -59,7 +62,8 @@ void append_order_evidence(ObjectIndex source, const StateView& state,
     if (due_time == 0 || order.status == OrderStatus::kRejected) return;
     DueEvidence entry = {DueEvidence::kStartedOrder, order.id, due_time};
     if (order.status != OrderStatus::kStarted || order.end_time > fork_time) {
-      entry.kind = DueEvidence::kPlannedOrder;
+      entry.kind = is_id_reused(state, order) ? DueEvidence::kReusedOrder
+                                              : DueEvidence::kPlannedOrder;
     } else if (const auto max = finder.find_max_serial_number(order)) {
       entry.max_serial_number = *max;
       entry.kind = DueEvidence::kUnreadOrder;
@@ -210,9 +214,10 @@ std::vector<DueOrder> resolve_due_orders(std::string_view evidence) {
     if (entry.kind > DueEvidence::kUnreadOrder) continue;
     const auto presence = presences.find(get_id_key(entry.id));
     std::optional<Time> departure_time;
-    if (presence != presences.end()
-            ? presence->second
-            : entry.kind == DueEvidence::kPlannedOrder) {
+    if (entry.kind == DueEvidence::kReusedOrder ||
+        (presence != presences.end()
+             ? presence->second
+             : entry.kind == DueEvidence::kPlannedOrder)) {
       const auto part = parts.find(get_id_key(entry.id));
       departure_time = part != parts.end() ? part->second.departure_time
                                            : DueOrder::kNotDeparted;

@@ -16,7 +16,7 @@ constexpr std::uint8_t kMaxOvertakenCount = 5;
 
 // Message::link of MessageKind::kOrder.
 enum OrderMessageStep : std::uint16_t {
-  // From the source to the home object of the ID.
+  // From the source to the home object of the ID. `number` is is_id_reused.
   kOrderQuery,
   // From there to the holder of the body.
   kOrderAttributes,
@@ -77,6 +77,7 @@ void send_order_query(Step& step, const Order& order, Duration delay,
       {.kind = MessageKind::kOrder,
        .flag = is_new,
        .link = kOrderQuery,
+       .number = is_id_reused(step.get_view(), order),
        .part = {
            .id = order.id, .variant = order.variant, .color = order.color}});
 }
@@ -199,7 +200,8 @@ void answer_order_query(Step& step, ObjectIndex source, Message message) {
     message.link = kOrderAttributes;
     // A forecast has the locations from the time of its fork.
     if (step.is_live()) step.send_message(entry->location, 0, message);
-  } else if (departure == nullptr || !completes_order(*departure)) {
+  } else if (departure == nullptr || !completes_order(*departure) ||
+             message.number != 0) {
     return;
   }
   message.link = kOrderFound;

@@ -138,6 +138,32 @@ TEST_F(RepetitionCheckTest, SequenceKeepsWrappingAfterANearbyHigherValue) {
   EXPECT_EQ(build_jobs(create_jobs(1000, 2000, 0)), 1000);
 }
 
+// A larger plant remembers more departures than a cycle has.
+TEST(ReusedJobNumberTest, DepartureOfTheLastCycleCompletesNoOrder) {
+  std::string objects =
+      R"({"name":"in","type":"source","interval":"1s","next":"out"},
+                           {"name":"out","type":"sink"})";
+  for (int index = 0; index < 100; ++index)
+    objects +=
+        fmt::format(R"(,{{"name":"crew-{}","type":"crew","count":1}})", index);
+  TestPlant plant(format_plant_file(objects));
+  for (int page = 0; page < 12; ++page) {
+    nlohmann::json orders;
+    for (int number = page % 10 * 1000; orders.size() < 1000; ++number)
+      orders.push_back(
+          {{"id", fmt::format("J{}", number)}, {"sequence", number}});
+    plant.add_changes(nlohmann::json{{"orders", orders}}.dump());
+    const std::string state =
+        plant.run_until(1000 * kSecond * page + kMillisecond).get_bytes("in");
+    int planned_count = 0;
+    visit_orders(StateView(state), [&](const Order& order) {
+      planned_count += order.status == OrderStatus::kPlanned ? 1 : 0;
+    });
+    ASSERT_GE(planned_count, 1000) << "page=" << page;
+    plant.run_until(1000 * kSecond * (page + 1));
+  }
+}
+
 // Known issue: A resent page of job numbers without attributes is built again.
 TEST_F(RepetitionCheckTest, PlanThatEndsAtALimitIsResentInSeveralRequests) {
   ASSERT_EQ(build_cycle(10000, 0), 10000);

@@ -112,6 +112,7 @@ std::uint32_t assign_cycle(Step& step, const OrderHistoryRecord& history,
       return former->cycle_index;
     }
     table.erase_order(change.id);
+    add_order_fingerprint(step, *former);
   } else if (!former && !may_return) {
     const std::uint32_t cycle_count =
         std::min<std::uint32_t>(cycle_index, kEvictedOrderCount / modulus + 2);
@@ -181,6 +182,14 @@ bool is_job_number(const PartId& id) {
          kMaxJobNumberDigitCount;
 }
 
+bool is_id_reused(const StateView& state, const Order& order) {
+  return order.cycle_index > 0 && is_job_number(order.id) &&
+         has_order_fingerprint(
+             state, order.id,
+             order.sequence -
+                 state.copy_record<OrderHistoryRecord>().get_modulus());
+}
+
 std::optional<OrderChange> unwrap_sequence(Step& step, OrderChange change) {
   if (change.extent.has_stated_cycle ||
       step.get_view().copy_record<OrderHistoryRecord>().has_stated_cycles())
@@ -193,8 +202,11 @@ std::optional<OrderChange> unwrap_sequence(Step& step, OrderChange change) {
     if (!is_isolated)
       history.max_sequence = std::max(history.max_sequence, change.sequence);
   }
-  if (history != step.get_view().copy_record<OrderHistoryRecord>())
-    step.upsert_record<OrderHistoryRecord>() = history;
+  // assign_cycle may have added a fingerprint.
+  const auto stored = step.get_view().copy_record<OrderHistoryRecord>();
+  history.forgotten = stored.forgotten;
+  history.pages = stored.pages;
+  if (history != stored) step.upsert_record<OrderHistoryRecord>() = history;
   return change;
 }
 

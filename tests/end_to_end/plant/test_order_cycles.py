@@ -47,4 +47,5 @@ def test_ambiguous_job_numbers_need_their_cycle(start_cluster):
     *_, last_former, first_new = list_jobs()[:-19]
     assert (last_former["id"], last_former["sequence_cycle"]) == ("J255", 0)
     assert (first_new["id"], first_new["sequence_cycle"]) == ("J0", 1)
-    assert first_new["start_time"] > last_former["start_time"]
+    # An order that is not built would have the start time of the request.
+    assert len({x["start_time"] for x in list_jobs()[-20:]}) == 20
