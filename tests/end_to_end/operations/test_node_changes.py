@@ -5,6 +5,7 @@ import signal
 import socket
 import subprocess
 
+from ingest_support import MIN_OUTAGE_SEQUENCE
 from local_cluster import (
     BINARY,
     parse_time,
@@ -55,9 +56,10 @@ def test_node_changes_under_load_lose_no_reading(start_cluster):
     cluster.wait_for_commit(now + 10**9)
     result = run_twinwarp_json("verify", "--url", cluster.urls[5])
     assert result["cluster_digest"] == result["replay_digest"]
-    # The feed's closes are logged as bad quality, of which it sends none.
-    export = cluster.send_until_decided("GET", "/v1/readings").body
-    sent_count = result["reading_count"] - export.count(b'"value":null')
+    # The feed's closes are logged as outages.
+    lines = cluster.send_until_decided("GET", "/v1/readings").body.splitlines()
+    assert result["reading_count"] == len(lines)
+    sent_count = sum(json.loads(x)["sequence"] < MIN_OUTAGE_SEQUENCE for x in lines)
     assert sent_count == report["acknowledged"] > 0
     assert cluster.get_json(early, 5) == expected
 
