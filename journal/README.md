@@ -61,6 +61,7 @@ describes the code of its time. The [docs](../docs) describe the present.
 - [Late readings: sources hold the commit point](late-data.md)
 - [The observed share of KPIs](observed-share.md)
 - [The late archive, and restating an interval](late-archive.md)
+- [Outages and late readings name their source](outage-sources.md)
 - [Sending a state again after a late refusal](late-state.md)
 - [The feed's watermark allowance](watermark-allowance.md)
 - [How a writer routes and retries](writer-failover.md)
