@@ -44,7 +44,7 @@ MUTATIONS = [
         "move_before_commit_catches_up",
         "control/coordinator_machine.cc",
         "phase_age >= kMaxCatchUpWait",
-        "ORIGINAL && !MUTANT",
+        "MUTANT || ORIGINAL",
     ),
     Mutation(
         "scale_heartbeat_without_limit",
@@ -56,7 +56,7 @@ MUTATIONS = [
         "seal_void_batches",
         "replication/replica_store.cc",
         "if (replica->is_log_current(end)) result = end;",
-        "MUTANT || ORIGINAL",
+        "ORIGINAL if (MUTANT) result.set_time(end.time());",
     ),
     Mutation(
         "keep_void_batches",
