@@ -81,7 +81,8 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument(
         "--verify-seconds",
         type=int,
-        help="verifies only the end, or with 0 nothing; default: the whole run",
+        help="verifies only so long an interval, around the first fault or the middle "
+        "of the run, or with 0 nothing; default: the whole run",
     )
     options = parser.parse_args()
     if options.check_output and (not options.rate or options.sender != "feed"):
@@ -187,6 +188,17 @@ def measure_load(
     }
 
 
+def choose_verified_interval(report: dict[str, Any], seconds: int) -> tuple[int, int]:
+    """Returns a part of the measured load, with the start of its first fault if any.
+
+    Otherwise it has the middle, which is the time of --restart and --upgrade.
+    """
+    start, end = (report[name] for name in ("start_unix_time", "end_unix_time"))
+    center = report["faults"][0]["unix_time"] if report["faults"] else (start + end) / 2
+    first_time = max(start * SECOND, int((center - seconds / 2) * SECOND))
+    return first_time, min(end * SECOND, first_time + seconds * SECOND)
+
+
 def run_benchmark(deployment: Deployment, options: argparse.Namespace) -> Any:
     client = Client(deployment.endpoints)
     start = client.get_commit_point()
@@ -221,10 +233,13 @@ def run_benchmark(deployment: Deployment, options: argparse.Namespace) -> Any:
         )
         report["is_correct"] &= report["output"]["follows_ground_truth"]
     if options.verify_seconds:
-        start = max(start, end - options.verify_seconds * SECOND)
+        start, end = choose_verified_interval(report, options.verify_seconds)
     if options.verify_seconds != 0:
         report["verify"] = run_verify(deployment, start, end)
         report["is_correct"] &= report["verify"]["exit_status"] == 0
+        has_readings = report["verify"].get("reading_count", 0) > 0
+        report["is_correct"] &= has_readings or not options.rate
+        report["is_correct"] &= bool(report["faults"]) or not options.churn
     if options.rate and options.verify_seconds is None:
         report["has_acknowledged_readings"] = (
             report["verify"].get("reading_count", 0) >= report["feed"]["acknowledged"]

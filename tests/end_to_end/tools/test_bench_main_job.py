@@ -18,6 +18,7 @@ from feed_sampler import sample_busy_times
 from harness.client import MILLISECOND, SECOND, Endpoints, get_time
 from harness.markers import requires_virtual_devices
 from local_cluster import BINARY, REPOSITORY, wait_until
+from main_job import choose_verified_interval
 from node_process import NodeProcess
 from percentiles import compute_percentiles
 from stall_traces import create_stall_schedules, merge_intervals, sum_durations
@@ -148,6 +149,17 @@ def test_summary_keeps_failed_runs():
     assert summary["old"]["commit_lag_ms.p99"] == [700, None]
     assert summary["old"]["is_correct"] == [True, False]
     assert summary["new"]["commit_lag_ms.p99"] == [300]
+
+
+@pytest.mark.parametrize(
+    "fault_times, seconds, expected",
+    [([], 2, (119, 121)), ([101, 111], 4, (100, 104)), ([], 60, (100, 140))],
+)
+def test_verified_interval_is_within_the_load(fault_times, seconds, expected):
+    report = {"start_unix_time": 100, "end_unix_time": 140}
+    report["faults"] = [{"unix_time": time} for time in fault_times]
+    interval = choose_verified_interval(report, seconds)
+    assert interval == tuple(time * SECOND for time in expected)
 
 
 @requires_virtual_devices
