@@ -3,23 +3,43 @@
 Many files in [bugs/](bugs) name a case that their fix does not cover. A model compared each with the promises of 37eeff9.
 A case that it reproduced has an "Expected failure" in its file and an entry in the known issues. One that a later fix covers has
 "Fixed since". The rest are below. They were judged from the journal alone, without a run.
+The fixes of version 6 added further cases, which their authors read from the code.
 
 ## They break a promise, and have no test
 
 | Case | File |
 |---|---|
+| Without a quorum, an operator's request has its audit entry on one disk, whose loss loses it. Ten attempts did not reproduce that. A chunked oversized body has no entry. | [audit_log_misses_requests](bugs/audit_log_misses_requests.md) |
+| A revoked admin token can run an upgrade's check and switch through a node that is cut off | [revoked_token_acts_through_absent_node](bugs/revoked_token_acts_through_absent_node.md) |
+| An area's check of inventories and orders misses a body that changes its area after the commit point. An order can change the attributes of another area's body that has no order. | [area_token_affects_other_area](bugs/area_token_affects_other_area.md) |
+| Tokens that 436a7b59 added with credentials from 7ffd00f are accepted after a restore with other such credentials | [restore_accepts_unexpected_tokens](bugs/restore_accepts_unexpected_tokens.md) |
+| A restore does not notice a missing file in `late-readings/` | [backup_lacks_voter_records](bugs/backup_lacks_voter_records.md) |
+| After a restore, a gate's return ends the outage of its object's `fault` sensor, whichever source that had | [outage_counts_as_observed](bugs/outage_counts_as_observed.md) |
+| After a power loss of the bridge's machine without `--will-topic`, the death of a QoS 0 or Sparkplug sensor that is no KPI sensor can be dropped | [mqtt_publishers_and_restarts](bugs/mqtt_publishers_and_restarts.md) |
+| An OPC UA backlog in one message that takes over `max_hold` + 7 s can cost the hold | [opcua_reconnects_and_gaps](bugs/opcua_reconnects_and_gaps.md) |
+| A table with an unknown header above another one passes for title rows | [table_cells_are_misread](bugs/table_cells_are_misread.md) |
 | `feed` misses a correction whose response is lost, if it and a later reading are sealed before the retry | [feed-miscounts-resends](bugs/feed-miscounts-resends.md) |
+| An edit within 64 jobs of the upgrade to version 6 keeps a line's outdated cycle factor | [estimates_outlive_their_origin](bugs/estimates_outlive_their_origin.md) |
+| Alternatives whose changes end at different times are all judged from the last one | [settling](settling.md#limits) |
 | Repeated overloads can exceed `memory_budget`, since queries, repairs, backups and the log hold a whole compressed segment or tail | [overload_exceeds_memory](bugs/overload_exceeds_memory.md) |
-| The lag can grow with a very large plan at a high rate, or with unceasing changes of the settings | [order_table_deltas_stall_node](bugs/order_table_deltas_stall_node.md), [repeated_settings_stall_commit](bugs/repeated_settings_stall_commit.md) |
+| The lag can grow with orders that a change's check has missed, with a query step that decodes a large checkpoint, or with unceasing changes of the settings | [faster_line_with_large_plan](bugs/faster_line_with_large_plan.md), [large_states_block_protocol_thread](bugs/large_states_block_protocol_thread.md), [repeated_settings_stall_commit](bugs/repeated_settings_stall_commit.md) |
+| An epoch with another cause during a drain may wait for the copy of a tail | [move_replaces_quorum_of_log](bugs/move_replaces_quorum_of_log.md) |
 
 The remaining cases of orders and sparse sensors belong to the known issues on those topics,
 whose tests show only some of them.
+
+## Seen once, without a cause
+
+- The checker found six parts in a buffer whose capacity a change had lowered from 16 to 1. Three had arrived in one instant, probably that of an edit, 0.4 ms after an inventory.
+- `GET /v1/parts/ID` gave 404 for 1 of 41 departed bodies of a source that an edit had added.
+- A healthy node was evicted for 7 s at 450,000 readings/s on five machines, with commit 5801e1a.
+- A holding source's readings were refused as late on 129 local nodes, with release 7ffd00f.
 
 ## They break none
 
 | Reason | Examples |
 |---|---|
-| A fault costs only time, or an explicit error | A relieved node slows a catch-up (`starved_node_is_not_relieved`). `plant apply` needs a node with a link to the coordinator (`cut_between_router_and_primary`). A read-only disk counts as absent (`full_disk_blocks_cold_start`). |
+| A fault costs only time, or an explicit error | A relieved node slows a catch-up (`starved_node_is_not_relieved`). `plant apply` needs a node with a link to the coordinator (`cut_between_router_and_primary`). A read-only disk counts as absent (`full_disk_blocks_cold_start`). A value file that is unreadable for 12 s is copied again (`transient_read_error_erases_segments`). `declare-lost` of several nodes can stop halfway at the limit of two. The Python `Writer` does not split a request after a proxy's 413. |
 | The outcome of a request without a response is unknown | `unfenced_requests`, `timed_out_declaration_is_chosen`, `command_failures`, `paused_request_advances_new_hold` |
 | It is beyond the fault model | A clone with its memory (`replaced_voter_splits_cluster`); a third wrong clock (`corrected_clock_jump_commits_future`) |
 | The input has its documented meaning | A lone `quality=64`, a counter's jump below the limit, a gate that stays released until its next reading, a compressed body without `Twinwarp-Source`, a Python thread that pauses and then writes old readings |

@@ -15,6 +15,7 @@ import pytest
 
 from harness.markers import requires_virtual_devices
 from local_cluster import REPOSITORY
+from support.known_issues import KnownIssueError
 
 pytestmark = pytest.mark.idle_cores
 
@@ -27,10 +28,6 @@ NAMESPACE_COMMAND = [
     'ip link set lo up || exit 2; env --default-signal "$@"; exit $?',
     "bash",
 ]
-
-
-class KnownIssueError(Exception):
-    pass
 
 
 def create_parameter(case):

@@ -1,5 +1,6 @@
 #include "clock/cluster_clock.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <map>
@@ -63,6 +64,21 @@ TEST_F(ClusterClockTest, ThreeClocksThatAreNeverAheadAtOnceDoNotMoveTheTime) {
   sample_clocks({{0, 3 * kSecond}, {1, 0}, {2, 0}, {3, 0}, {4, 0}});
   sample_clocks({{1, 3 * kSecond}, {2, 3 * kSecond}, {3, 0}, {4, 0}}, 30);
   EXPECT_EQ(get_error(), 0);
+}
+
+// Known issue: Three clocks that are wrong in turn can commit a future time.
+TEST_F(ClusterClockTest, SampleOfARepairedClockBoundsNoTime) {
+  constexpr Duration kJump = 3 * kSecond;
+  sample_clocks({{0, 0}, {1, 0}, {2, 0}, {3, 0}, {4, 0}});
+  sample_clocks({{0, kJump}, {1, 0}, {2, 0}, {3, 0}, {4, 0}});
+  // Node 0 is repaired and has not responded since. This node is node 1.
+  sample_clocks({{1, kJump}, {2, kJump}, {3, 0}, {4, 0}});
+  const Time true_time = clock_.now;
+
+  clock_.now += kJump;
+
+  const Duration lead = cluster_clock_.get_bounded_time() - true_time;
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(lead, 100 * kMillisecond), "lead");
 }
 
 // Simulator seed 5098994.

@@ -1,0 +1,118 @@
+"""Open bugs of edits, corrections and queries."""
+
+import json
+import time
+
+from end_to_end.known_issues.plants import (
+    commit_request,
+    create_buffer,
+    create_line,
+    create_plant,
+    create_station,
+    get_start_time,
+    list_part_ids,
+)
+from local_cluster import parse_time, run_twinwarp, wait_until
+from support.api_contract import MILLISECOND
+from support.known_issues import (
+    check_promise,
+    expected_failure,
+    timing_dependent_failure,
+)
+
+
+# Known issue: A second exchange of the same two names is ignored.
+@expected_failure
+def test_names_can_be_exchanged_twice(start_api):
+    def create_revision(first, second, is_renamed):
+        conveyor = {"type": "conveyor", "capacity": 1, "travel_time": "1h"}
+        exchanged = [
+            conveyor | {"name": name} | ({"renamed_from": other} if is_renamed else {})
+            for name, other in ((first, second), (second, first))
+        ]
+        return create_plant(create_line(conveyor | {"name": "entry"}, *exchanged))
+
+    api = start_api(create_revision("a", "b", False))
+    commit_request(api, "/v1/inventory", {"objects": {"a": ["ONE"], "b": ["TWO"]}})
+    commit_request(api, "/v1/plant", create_revision("b", "a", True))
+    assert list_part_ids(api, "b") == ["ONE"]
+    response = api.send_request("POST", "/v1/plant", create_revision("b", "a", False))
+    assert response.status == 200, response.body
+
+    commit_request(api, "/v1/plant", create_revision("a", "b", True))
+
+    part_ids = list_part_ids(api, "a")
+    check_promise(part_ids == ["ONE"], part_ids)
+
+
+# Known issue: `twinwarp change` can report a rejected move as committed.
+@expected_failure
+def test_change_fails_if_one_of_two_moves_is_rejected(start_api, tmp_path):
+    weld, paint = (create_station(name, "100h") for name in ("weld", "paint"))
+    api = start_api(create_plant(create_line(weld, create_buffer("store", 2), paint)))
+    contents = {"weld": ["A"], "store": ["D"], "paint": ["C"]}
+    commit_request(api, "/v1/inventory", {"objects": contents})
+    path = tmp_path / "changes.json"
+    path.write_text(json.dumps([{"part": x, "move_to": "store"} for x in "AB"]))
+
+    result = run_twinwarp("change", path, "--url", api.cluster.url, check=False)
+
+    check_promise(result.returncode != 0, result.stdout)
+
+
+# Known issue: A station's row of KPIs omits the time before an edit made it a station.
+@expected_failure
+def test_station_row_covers_the_former_type(start_api):
+    conveyor = {"name": "seal", "type": "conveyor", "capacity": 1, "travel_time": "1s"}
+    api = start_api(create_plant(create_line(conveyor)), "--initial-downtime=1m")
+    edited_plant = create_plant(create_line(create_station("seal", "1s")))
+    end = commit_request(api, "/v1/plant", edited_plant) + MILLISECOND
+    interval = {"from_": get_start_time(api), "to": end}
+
+    (row,) = api.get_json("/v1/kpis/stations", **interval)["rows"]
+
+    kpis = api.get_json("/v1/kpis", object="seal", **interval)["object"]
+    assert kpis["job_count"] > 50
+    check_promise(
+        row["job_count"] == kpis["job_count"] or "covered_seconds" in row, row
+    )
+
+
+# Known issue: Station KPIs get 503 from about 33,000 rows.
+@expected_failure
+def test_idle_node_answers_40000_station_rows(start_api):
+    stations = [create_station(f"s{index}", "60s") for index in range(1000)]
+    api = start_api(create_plant(create_line(*stations)))
+    start = get_start_time(api)
+    end = start + 40 * MILLISECOND
+    api.cluster.wait_for_commit(end)
+    path = f"/v1/kpis/stations?from={start}&to={end}&step=1ms"
+
+    def request_rows():
+        response = api.cluster.send_request("GET", path)
+        is_decided = response.status == 200 or b"in progress have" in response.body
+        return is_decided and response
+
+    response = wait_until(request_rows)
+    check_promise(response.status == 200, response.body)
+
+
+# Known issue: During a long hold, a speculative read can lack parts from other LPs.
+@timing_dependent_failure
+def test_speculative_read_has_the_parts_of_other_lps(start_api):
+    line = [x | {"lp": 0} for x in create_line(create_station("weld", "100ms"))]
+    line[-1]["lp"] = 1
+    # This line reaches the limit of uncommitted events within seconds.
+    fast_line = create_line(create_station("glue", "400us"), prefix="fast-")
+    api = start_api(create_plant(line + [x | {"lp": 2} for x in fast_line]))
+    api.post_readings([], source="gateway", watermark=time.time_ns())
+    reads = []
+    for _ in range(18):
+        time.sleep(0.5)
+        reads.append(api.get_json("/v1/objects/out", consistency="speculative"))
+    api.cluster.wait_for_commit(max(parse_time(read["time"]) for read in reads))
+
+    for read in reads:
+        expected = api.get_json("/v1/objects/out", at=read["time"])["state"]
+        missing_count = expected["departed_count"] - read["state"]["departed_count"]
+        check_promise(missing_count <= 2, f"{missing_count=}")

@@ -1,0 +1,175 @@
+"""Open bugs of what-ifs and their scheduler."""
+
+import contextlib
+import time
+
+import pytest
+
+from end_to_end.api import test_sustainability
+from end_to_end.known_issues.plants import (
+    commit_request,
+    create_buffer,
+    create_line,
+    create_plant,
+    create_station,
+    get_start_time,
+)
+from end_to_end.what_if.test_what_if_faults import find_scheduler
+from local_cluster import REPOSITORY, parse_time, wait_until
+from support.api_contract import SECOND, ApiClient
+from support.known_issues import (
+    check_promise,
+    expected_failure,
+    timing_dependent_failure,
+)
+from support.what_if_support import run_scenario, submit_scenario
+
+pytestmark = pytest.mark.idle_cores
+
+HOUR = 3600 * SECOND
+WELD_PLANT = create_plant(create_line(create_station("weld", "60s")))
+
+
+def create_parallel_lines(line_count, cycle_time="60s"):
+    lines = (
+        create_line(create_station(f"s{index}", cycle_time), prefix=f"{index}-")
+        for index in range(line_count)
+    )
+    return create_plant([entry for line in lines for entry in line])
+
+
+def poll_until_finished(api, path, timeout):
+    """Returns the scenario once it has finished, or as it is after `timeout`."""
+    with contextlib.suppress(TimeoutError):
+        wait_until(
+            lambda: api.cluster.get_json(path)["status"] not in ("queued", "running"),
+            timeout,
+        )
+    return api.get_json(path)
+
+
+# Known issue: An order that ships on time can count as late.
+@expected_failure
+def test_order_on_a_parallel_line_ships_on_time(start_api):
+    api = start_api(create_parallel_lines(2, "10m"))
+    order = {"id": "VIN1", "sequence": 1, "source": "0-in"}
+    order["due"] = time.time_ns() + 2 * HOUR
+    commit_request(api, "/v1/orders", {"orders": [order]})
+    commit_request(api, "/v1/inventory", {"objects": {"s1": ["VIN1"]}})
+
+    result = run_scenario(api, at="now", horizon="3h")["result"]
+
+    (order,) = result["orders"]
+    check_promise(order["on_time_probability"] == 1, order)
+
+
+# Known issue: An order that ships on time can count as late.
+@expected_failure
+def test_order_that_ships_before_it_gets_its_due_time_is_on_time(start_api):
+    api = start_api(WELD_PLANT)
+    orders = [{"id": f"VIN{index}", "sequence": index} for index in range(20)]
+    due = commit_request(api, "/v1/orders", {"orders": orders}) + HOUR
+    change = {"orders": [order | {"due": due} for order in orders], "after": "10m"}
+
+    result = run_scenario(api, at="now", horizon="2h", changes=[change])["result"]
+
+    assert result["orders"]
+    check_promise(result["late_order_count"] == 0, result["orders"])
+
+
+# Known issue: A what-if with `precision` can differ from one with its `replications`.
+@expected_failure
+def test_precision_equals_its_number_of_replications(start_api):
+    plant = REPOSITORY / "examples/repair-crews.json"
+    api = start_api(plant, "--initial-downtime=6h", "--seed=1")
+    fork_time = get_start_time(api) + 5 * HOUR
+    api.cluster.wait_for_commit(fork_time)
+    change = {"object": "weld", "stop_for": "60m", "after": "50m"}
+    request = {"at": fork_time, "horizon": "2h", "baseline": True, "changes": [change]}
+    for seed in range(0, 12000, 100):
+        precision = {"kpi": "job_count", "half_width": 7}
+        result = run_scenario(api, seed=seed, precision=precision, **request)["result"]
+        count = result["replication_count"]
+        expected = run_scenario(api, seed=seed, replications=count, **request)["result"]
+        check_promise(result == expected, f"{seed=}")
+
+
+# Known issue: A what-if that an edit has outgrown never finishes.
+@timing_dependent_failure
+def test_request_finishes_after_an_edit_has_enlarged_the_plant(start_api):
+    # With this budget, two workers fit 27,962 objects.
+    api = start_api(create_parallel_lines(9300), "--memory-budget=128MiB", node_count=5)
+    request = {"at": "now", "horizon": "5m", "engine": "time_warp", "workers": 2}
+    path = submit_scenario(api, replications=12, **request)
+
+    commit_request(api, "/v1/plant", create_parallel_lines(9400))
+
+    scenario = poll_until_finished(api, path, 15)
+    check_promise(scenario["status"] in ("done", "failed"), scenario["progress"])
+
+
+# Known issue: A what-if with a very large batching buffer does not finish.
+@expected_failure
+def test_what_if_with_a_large_batching_buffer_finishes(start_api):
+    line = create_line(create_buffer("store", 5), create_station("booth", "60s"))
+    api = start_api(create_plant(line))
+    change = {"object": "store", "set": {"capacity": 1_000_000, "batch_size": 5}}
+
+    path = submit_scenario(api, horizon="1h", changes=[change])
+
+    # Without batch_size it takes about a second.
+    scenario = poll_until_finished(api, path, 10)
+    check_promise(scenario["status"] == "done", scenario["progress"])
+
+
+# Known issue: A study that is cancelled after a failover loses its partial result.
+@timing_dependent_failure
+def test_cancelled_study_keeps_the_result_that_a_client_has_read(start_api):
+    # The many areas make each result too large to be saved at once.
+    plant = create_parallel_lines(300, "20s")
+    for index, entry in enumerate(plant["objects"]):
+        entry["area"] = f"area-{index // 3}"
+    api = start_api(plant, node_count=5)
+    search = {"object": "s0", "parameter": "stop_for", "min": "1m", "max": "2m"}
+    search["probability"] = 0.9
+    target = {"kpi": "job_count", "at_least": 1}
+    path = submit_scenario(
+        api, horizon="2h", replications=12, target=target, search=search
+    )
+    wait_until(lambda: api.cluster.get_json(path)["result"], 300, 0.02)
+    api.cluster.kill_node(find_scheduler(api.cluster))
+
+    api.send_request("DELETE", path)
+
+    scenario = poll_until_finished(api, path, 60)
+    check_promise(scenario["result"] is not None, scenario["status"])
+
+
+# Known issue: With a large `lateness`, the forecast gets over 60 s old.
+@expected_failure
+def test_forecast_stays_current_with_a_large_lateness(start_cluster):
+    options = ("--lateness=45s", "--initial-downtime=46s")
+    api = ApiClient(start_cluster(*options, plant=WELD_PLANT, node_count=1))
+    deadline = time.monotonic() + 120
+    while time.monotonic() < deadline:
+        age_seconds = api.cluster.get_json("/v1/forecast")["age_seconds"]
+        check_promise(age_seconds <= 60, f"{age_seconds=}")
+        time.sleep(0.5)
+
+
+# Known issue: A what-if's edited plant can exceed the event rate limit.
+@expected_failure
+def test_edited_plant_is_checked_with_the_live_changes(start_api):
+    api = start_api(test_sustainability.create_plant())
+    response = test_sustainability.set_parameters(
+        api.cluster, "edited-0", travel_time="1ms"
+    )
+    api.cluster.wait_for_commit(parse_time(response.json["time"]))
+    plant = test_sustainability.create_plant("edited-1", travel_time="1ms")
+    assert api.send_request("POST", "/v1/plant", plant, dry_run="true").status == 400
+
+    request = {"at": "now", "horizon": "1s", "plant": plant}
+    response = api.send_request("POST", "/v1/scenarios", request)
+
+    assert response.status in (202, 400), response.body
+    check_promise(response.status == 400, response.status)
