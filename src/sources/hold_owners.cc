@@ -40,7 +40,9 @@ bool may_change_hold(const pb::ControlState& state, const std::string& source,
 absl::Status create_hold_owner_error(const std::string& source) {
   return absl::PermissionDeniedError(fmt::format(
       "the hold of source \"{}\" was started by a token with areas that this "
-      "token lacks; give each connector its own source name",
+      "token lacks; give each connector its own source name, or, if this "
+      "token replaces that one, end the hold with DELETE /v1/sources/NAME "
+      "and an admin token",
       source));
 }
 

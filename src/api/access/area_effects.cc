@@ -34,11 +34,13 @@ std::string list_foreign_ids(const PlantVersion& version,
     if (!areas.contains(plant.areas[plant.objects[object].area]))
       append_record(result, id);
   };
-  if (selection.at("kind") == IdKind::kOrder) {
-    for (const SourceOrder& entry : list_body_orders(version, snapshot))
+  const bool is_plan = selection.at("kind") == IdKind::kOrder;
+  for (const SourceOrder& entry : list_body_orders(version, snapshot)) {
+    // An inventory with the ID of an unstarted order would start it.
+    if (is_plan || entry.order.status != plant::OrderStatus::kStarted)
       append_id(entry.source, entry.order.id);
-    return result;
   }
+  if (is_plan) return result;
   for (const ObjectState& state : snapshot.objects) {
     const plant::StateView view(state.bytes);
     for (const plant::PartId& id : plant::list_part_ids(view))
@@ -86,7 +88,7 @@ absl::Status check_taken_ids(const Token& token, IdKind kind,
       if (!taken_ids.contains(encode_record(id))) continue;
       return absl::PermissionDeniedError(fmt::format(
           "the twin has the {} id={} outside the areas of token \"{}\"",
-          kind == IdKind::kBody ? "body" : "order",
+          kind == IdKind::kBody ? "body or order" : "order",
           quote_text(id.format_text()), token.name));
     }
   }

@@ -198,6 +198,9 @@ def test_area_token_takes_no_body_or_order_of_another_area(start_cluster, tmp_pa
     wait_until(lambda: site.connect("admin").get_commit_point() > end_time)
     assert submit_ids("paint", "paint", "1") == [403, 403]
     assert submit_ids("paint", "paint", "2") == [200, 200]
+    inventory = {"objects": {"paint-buffer": ["O1"]}}
+    reply = site.connect("paint").send_until_decided("POST", "/v1/inventory", inventory)
+    assert reply.status == 403
 
 
 def test_hold_belongs_to_the_areas_of_its_token(start_cluster):
