@@ -5,6 +5,7 @@
 
 #include "absl/container/flat_hash_map.h"
 #include "absl/container/flat_hash_set.h"
+#include "cluster/version_history.h"
 #include "placement/placement.h"
 #include "sources/source_id.h"
 #include "storage/storage_key.h"
@@ -17,6 +18,19 @@ constexpr char kBindingPagePrefix = 'O';
 // A change rewrites its page, and each page becomes a file.
 constexpr std::size_t kBindingsPerPage = 256;
 constexpr Duration kGateFlushInterval = 250 * kMillisecond;
+// The releases before this one did not record the source of each sensor.
+constexpr ModelVersion kFirstFullyBoundVersion = 6;
+
+// Returns the latest time of a reading that such a release can have stored.
+Time get_unbound_reading_limit(const pb::Genesis& genesis) {
+  for (VersionIndex version = get_newest_version(genesis); version-- > 0;) {
+    if (get_model_version(genesis, version) < kFirstFullyBoundVersion) {
+      return get_version_end_time(genesis, version) +
+             genesis.settings().max_ahead();
+    }
+  }
+  return kMinTime;
+}
 
 }  // namespace
 
@@ -147,12 +161,14 @@ GateSources::list_lost_sensors(
         outage.sequence = kSeparateOutageSequence;
     }
   }
-  // Earlier releases did not record the source of each sensor. Without a gate
-  // on its object, such a sensor may belong to any source.
+  // Without a gate on its object, a sensor that an earlier release has not
+  // bound may belong to any source. The binding of a later reading exists, but
+  // a node that has just become the primary may not have received it yet.
+  const Time unbound_limit = get_unbound_reading_limit(context_.genesis);
   for (const LpIndex lp : view_.list_primary_lps(context_.get_index())) {
     for (const Reading& last :
          replicas.find_replica(lp)->tail.checkpoint.last_readings) {
-      if (model.is_outage_logged(last.sensor) &&
+      if (last.time <= unbound_limit && model.is_outage_logged(last.sensor) &&
           !model.is_silence_significant(last.sensor) &&
           !bindings_.contains(last.sensor) &&
           !gate_sources.contains(model.get_reading_receiver(last.sensor))) {

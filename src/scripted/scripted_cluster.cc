@@ -43,6 +43,9 @@ class CountingModel : public Model {
   bool is_silence_significant(SensorIndex sensor) const override {
     return sensor == kGateSensor;
   }
+  bool is_outage_logged(SensorIndex sensor) const override {
+    return sensor == kGateSensor || sensor == kFaultSensor;
+  }
   bool is_state_sensor(SensorIndex sensor) const override {
     return sensor != kGateSensor;
   }

@@ -31,6 +31,8 @@ inline constexpr std::uint32_t kForwardedSequence = 777'777'777;
 inline constexpr ObjectIndex kForwardingReceiver = 2;
 // The other sensors report states.
 inline constexpr SensorIndex kGateSensor = 3;
+// No gate, but its outages are logged too. Requires 10 LPs.
+inline constexpr SensorIndex kFaultSensor = 9;
 
 // The outcome of an asynchronous call; empty until it has ended.
 template <typename Result>

@@ -37,7 +37,35 @@ class HoldTest : public SourceFixture {
     return std::ranges::count_if(list_readings(2, kGateSensor),
                                  is_outage_reading);
   }
+
+  // Restarts all nodes without the binding of kFaultSensor, closes a source,
+  // and returns the number of that sensor's outages.
+  std::ptrdiff_t count_outages_without_binding(bool upgrades) {
+    ClusterOptions options{.lps_per_node = 2};
+    options.settings.set_segment_duration(kSecond);
+    ScriptedCluster& cluster = start_cluster(options);
+    EXPECT_TRUE(write_reading(2, kFaultSensor));
+    cluster.run_for(3 * kSecond);
+    cluster.stop_nodes(cluster.list_nodes());
+    for (const NodeIndex node : cluster.list_nodes())
+      cluster.get_disk(node).image.erase(encode_key('O', {0}));
+    if (upgrades) cluster.upgrade_model();
+    cluster.start_nodes(cluster.list_nodes());
+    EXPECT_TRUE(wait_for_commit(2));
+    EXPECT_TRUE(close_source().ok());
+    EXPECT_TRUE(wait_for_commit(2, kSecond));
+    return std::ranges::count_if(list_readings(2, kFaultSensor),
+                                 is_outage_reading);
+  }
 };
+
+TEST_F(HoldTest, ASensorWhoseBindingHasNotArrivedGetsNoOutage) {
+  EXPECT_EQ(count_outages_without_binding(/*upgrades=*/false), 0);
+}
+
+TEST_F(HoldTest, ASensorThatAnEarlierReleaseHasNotBoundGetsEachOutage) {
+  EXPECT_EQ(count_outages_without_binding(/*upgrades=*/true), 1);
+}
 
 TEST_F(HoldTest, ACloseIsLoggedAsAnOutageAlsoIfTheCoordinatorThenFails) {
   ScriptedCluster& cluster = start_cluster();

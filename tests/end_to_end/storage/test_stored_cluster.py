@@ -6,6 +6,7 @@ import time
 
 import pytest
 
+from ingest_support import export_readings
 from local_cluster import (
     REPOSITORY,
     parse_time,
@@ -21,6 +22,7 @@ from support.stored_cluster import (
     KILLED_CLUSTER_4,
     KILLED_CLUSTER_5,
     SECOND,
+    SOURCE,
     open_cluster,
     read_answer,
     run_what_if,
@@ -137,6 +139,25 @@ def test_observed_time_begins_at_the_switch(upgraded):
         for begin in (switch_time, switch_time - length)
     )
     assert after["observed_share"] == 2 * across["observed_share"] > 0
+
+
+def test_close_marks_sensors_that_have_not_reported_since_the_switch(tmp_path):
+    """Format 4 has stored the sources of gates, but of no other sensors."""
+    with open_cluster(KILLED_CLUSTER_4, tmp_path) as (cluster, record):
+        start_nodes(cluster)
+        watermark = record["commit_point"] + 4 * SECOND
+        write_readings(cluster, [], watermark)
+        cluster.wait_for_commit(watermark)
+        cluster.send_until_decided("DELETE", f"/v1/sources/{SOURCE}")
+        end_time = watermark + SECOND
+        cluster.wait_for_commit(end_time)
+
+        readings = export_readings(cluster, watermark + 1, end_time)
+        marked_sensors = {sensor for sensor, _, value in readings if value is None}
+        for name in ("respot-a", "ecoat"):
+            assert f"{name}.fault" in marked_sensors
+            path = f"/v1/kpis?from={watermark + 1}&to={end_time}&object={name}"
+            assert cluster.get_json(path)["object"]["observed_share"] == 0
 
 
 @only_version_1
