@@ -83,6 +83,7 @@ class Audit:
                 "after": time,
                 "objects": [entry["name"] for entry in plant["objects"]],
                 "sensors": {x["name"]: x["object"] for x in plant["sensors"]},
+                "capacities": {x["name"]: x.get("capacity") for x in plant["objects"]},
             }
             self._recorder.add_note("revision", note)
 

@@ -6,6 +6,7 @@ from typing import Any, Iterator
 from checker.answer_checks import list_object_answers
 from checker.history import History
 from checker.record import Exchange, Record
+from checker.revisions import Revisions
 from harness.client import Client
 from local_cluster import parse_time
 
@@ -54,11 +55,15 @@ def list_answers_above_capacity(record: Record) -> Iterator[tuple[str, int, Exch
             yield name, time, exchange
 
 
-def check_admissions(record: Record, history: History) -> Iterator[str]:
+def check_admissions(
+    record: Record, history: History, revisions: Revisions
+) -> Iterator[str]:
     """An object above its capacity has admitted no part since that was lowered."""
     for name, time, exchange in list_answers_above_capacity(record):
         state = exchange.response["state"]
-        changes = [x for x in history.capacity_changes[name] if x[0] <= time]
+        # An edit of the capacity replaces the earlier live changes of it.
+        after = revisions.find_resize_time(name, time)
+        changes = [x for x in history.capacity_changes[name] if after < x[0] <= time]
         if not changes or int(changes[-1][1]) != state["target_capacity"]:
             yield f"{exchange} has a target_capacity that is not the last of {changes}"
             continue

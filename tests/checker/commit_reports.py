@@ -2,6 +2,7 @@
 
 import bisect
 import itertools
+import math
 from typing import Iterable, Iterator
 
 from checker.record import Exchange, Record, is_interval_query
@@ -37,3 +38,9 @@ class CommitReports:
     def get_commit_point(self, time: int) -> int:
         """Returns the highest commit point that any client had before `time`."""
         return self._maxima[bisect.bisect_left(self._report_times, time)]
+
+    def get_report_time(self, time: int) -> float:
+        """Returns when a client first had a commit point after `time`, or infinity."""
+        index = bisect.bisect_right(self._maxima, time, lo=1) - 1
+        is_reported = index < len(self._report_times)
+        return self._report_times[index] if is_reported else math.inf

@@ -19,6 +19,10 @@ class History:
         self.is_complete: bool = interval["is_complete"]
         # The checker's own readings, after `begin_time`.
         self.values: dict[Identity, Any] = {}
+        # The records of lost holds and of closes, after `begin_time`.
+        self.outage_marks: dict[Identity, Any] = {}
+        # The time of each sensor's first reading from another writer.
+        self.foreign_sensors: dict[str, int] = {}
         self.reading_count = 0
         # Orders, live changes, and the records of lost holds.
         self.generated_count: int = interval.get("unsampled_outage_count", 0)
@@ -42,12 +46,6 @@ class History:
         good_times: dict[str, int] = defaultdict(int)
         event_sensors: set[str] = set().union(*record.get_notes("event_sensors"))
 
-        # Each of these ends a hold: a lapse, a deletion, and the end of a feed.
-        expects_lost_holds = bool(
-            record.get_notes("lapsing_source")
-            or record.get_notes("feed")
-            or record.select_exchanges("DELETE", "/v1/sources/", 204)
-        )
         previous_time = self.start_time + 1
         instant: set[Identity] = set()
         for identity, value, original_time in record.read_history():
@@ -80,14 +78,17 @@ class History:
                 newest_times[sensor] = measured_time
                 newest_readings[sensor] = identity
                 self.superseding_resends.pop((sensor, time), None)
+            if sequence < FIRST_SEQUENCE:
+                self.foreign_sensors.setdefault(sensor, time)
             if original_time is not None:
                 self.resends[sensor, time, sequence] = (value, original_time)
             elif sensor.endswith(":capacity"):
                 self.capacity_changes[sensor.rpartition(":")[0]].append((time, value))
                 self.generated_count += 1
-            elif sensor.endswith(":order") or (
-                sequence in LOST_HOLD_SEQUENCES and expects_lost_holds
-            ):
+            elif sensor.endswith(":order"):
+                self.generated_count += 1
+            elif time > begin_time and sequence in LOST_HOLD_SEQUENCES:
+                self.outage_marks[identity] = value
                 self.generated_count += 1
             elif time > begin_time and sequence >= FIRST_SEQUENCE:
                 self.values[identity] = value

@@ -21,6 +21,7 @@ from checker.commit_reports import (
     list_committed_answers,
 )
 from checker.history import History
+from checker.outage_marks import check_outage_marks
 from checker.record import Record
 from checker.retention import check_retention
 from checker.revisions import Revisions
@@ -42,6 +43,7 @@ def check_record(directory: Path, checks_lag: bool = True) -> dict[str, Any]:
         "P1 final answers": answer_checks.check_answers_are_final(record),
         "P2 outcomes": reading_checks.check_outcomes(writes, history),
         "P2 origin": reading_checks.check_history_origin(writes, history, reports),
+        "P2 outage marks": check_outage_marks(record, writes, history, reports),
         "P2 counts": reading_checks.check_response_counts(record, writes),
         "P2 late refusals": reading_checks.check_late_refusals(writes),
         "P2 history order": iter(history.errors),
@@ -64,7 +66,7 @@ def check_record(directory: Path, checks_lag: bool = True) -> dict[str, Any]:
         "P5 part locations": answer_checks.check_part_locations(record),
         "P5 capacities": itertools.chain(
             answer_checks.check_capacities(record, history),
-            capacity_changes.check_admissions(record, history),
+            capacity_changes.check_admissions(record, history, revisions),
         ),
         "N4 event order": event_feed.check_followed_events(record),
         "N4 event states": event_feed.check_event_states(record),
@@ -90,6 +92,7 @@ def check_record(directory: Path, checks_lag: bool = True) -> dict[str, Any]:
         "reading_outcomes": reading_checks.count_outcomes(writes),
         "history_reading_count": history.reading_count,
         "resend_count": len(history.resends),
+        "outage_mark_count": len(history.outage_marks),
         "committed_answer_count": len(list(list_committed_answers(record))),
         "what_if_count": len(record.select_exchanges("POST", "/v1/scenarios", 202)),
         "revision_count": len(record.get_notes("revision")),

@@ -1,6 +1,7 @@
 """Which objects and sensors the plant had at each time of a run."""
 
 import bisect
+import itertools
 from typing import Any, Optional
 
 from checker.plant_edits import get_base_name
@@ -46,6 +47,16 @@ class Revisions:
         """Returns whether every revision of that interval has the object."""
         indices = self._list_indices(first_time, last_time)
         return all(name in self._object_sensors[index] for index in indices)
+
+    def find_resize_time(self, name: str, time: int) -> int:
+        """Returns when the last edit before `time` changed the capacity, or 0."""
+        revisions = self._revisions[: self._find_index(time) + 1]
+        times = (
+            later["after"]
+            for earlier, later in itertools.pairwise(revisions)
+            if earlier["capacities"].get(name) != later["capacities"].get(name)
+        )
+        return max(times, default=0)
 
     def _list_indices(self, first_time: int, last_time: int) -> range:
         return range(self._find_index(first_time), self._find_index(last_time) + 1)

@@ -29,7 +29,7 @@ from checker.writers import (
     ResendingWriter,
     Writer,
 )
-from harness.client import Client
+from harness.client import Client, get_time
 from harness.deployment import Deployment
 from harness.feed import run_feed
 from harness.workers import Workers
@@ -54,6 +54,7 @@ ACTIVITIES = (
 )
 
 _STATE_KINDS = ("analog", "fault", "running", "presence", "count")
+_KPI_KINDS = ("fault", "running", "cycle_complete", "counter", "body_id", "verdict")
 _HOLDING_WRITER_COUNT = 3
 _MAX_READER_COUNT = 8
 _MAX_OBJECT_COUNT = 2000
@@ -84,6 +85,8 @@ class Workload:
         self.recorder.add_note("sensors", {x["name"]: x["object"] for x in sensors})
         event_sensors = [x["name"] for x in sensors if x["kind"] not in _STATE_KINDS]
         self.recorder.add_note("event_sensors", event_sensors)
+        kpi_sensors = [x["name"] for x in sensors if x["kind"] in _KPI_KINDS]
+        self.recorder.add_note("kpi_sensors", kpi_sensors)
         self.factory = ReadingFactory(sensors, self._fork_generator())
         if "bad-quality" in activities:
             self.factory.bad_quality_share = 0.1
@@ -131,6 +134,8 @@ class Workload:
         with run_feed(self._deployment.endpoints, rate) as report:
             yield report
             self._feed_time = self._client.get_commit_point()
+            stop_time = get_time()
+        self.recorder.add_note("stopped_feed", {"start": stop_time, "end": get_time()})
         self.recorder.add_note("feed", report)
 
     def run_audit(

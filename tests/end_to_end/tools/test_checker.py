@@ -289,6 +289,7 @@ def add_revisions(run, *revisions):
     """Each of `revisions` has its first second, its sensors and its objects."""
     for second, sensors, objects in ((0, {"s": "a"}, "ab"), *revisions):
         note = {"after": second * SECOND, "sensors": sensors, "objects": list(objects)}
+        note["capacities"] = {}
         run[f"revision{second}"] = create_exchange(0, "revision", note, 0)
 
 
@@ -425,6 +426,82 @@ def test_checks_objects_above_their_capacity(tmp_path, change_second, capacity, 
     history.insert(0, change)
     run["verify"].response["reading_count"] = len(history)
     assert list_failed_checks(tmp_path, run, history) == checks
+
+
+@pytest.mark.parametrize(
+    "change_seconds, edit_second, resized_name, is_valid",
+    [
+        ([2, 6], 4, "b", True),
+        ([2, 6], 4, "a", False),
+        ([2, 6], 1, "b", False),
+        ([2, 4], 3, "b", False),
+        ([6], 7, "b", False),
+        ([6], 12, "b", True),
+    ],
+    ids=["replaced", "other", "earlier", "admitted", "not replaced", "later"],
+)
+def test_edit_of_a_capacity_replaces_its_live_change(
+    tmp_path, change_seconds, edit_second, resized_name, is_valid
+):
+    """The part of object b has arrived in second 5."""
+    run, history = create_valid_run()
+    state = {"part_count": 2, "parameters": {"capacity": 2}, "target_capacity": 1}
+    run["other_object"].response["state"] |= state
+    add_revisions(run, (edit_second, {"s": "a"}, "ab"))
+    run[f"revision{edit_second}"].response["capacities"] = {resized_name: 8}
+    changes = (create_reading(second, "1") for second in change_seconds)
+    history[:0] = [change | {"sensor": "b:capacity"} for change in changes]
+    run["verify"].response["reading_count"] = len(history)
+    expected = set() if is_valid else {"P5 capacities"}
+    assert list_failed_checks(tmp_path, run, history) == expected
+
+
+@pytest.mark.parametrize(
+    "ends, mark, is_valid",
+    [
+        ("deletion", {}, True),
+        ("deletion", {"sequence": 2**32 - 2}, True),
+        ("lapse", {}, True),
+        ("stopped_feed", {}, True),
+        ("", {}, False),
+        ("other_deletion", {}, False),
+        ("silence", {}, False),
+        ("deletion", {"time": 18 * SECOND}, False),
+        ("deletion", {"time": 28 * SECOND}, False),
+        ("lapse", {"time": 28 * SECOND}, False),
+        ("stopped_feed", {"time": 18 * SECOND}, False),
+        ("deletion", {"sensor": "other"}, False),
+        ("stopped_feed", {"sensor": "other"}, False),
+        ("deletion no_kpi", {}, False),
+        ("deletion", {"value": 1}, False),
+    ],
+)
+def test_accepts_outage_mark_only_at_the_end_of_its_hold(
+    tmp_path, ends, mark, is_valid
+):
+    run, history = create_valid_run()
+    ends = ends.split()
+    kpi_sensors = [] if "no_kpi" in ends else ["s", "other"]
+    run["kpi_sensors"] = create_exchange(0, "kpi_sensors", kpi_sensors, 0)
+    run["accepted"].request["source"] = "plc"
+    commit = {"commit_point": format_time(25)}
+    run["later_commit"] = create_exchange(26, "/v1/commit", commit)
+    for name, source in (("deletion", "plc"), ("other_deletion", "other")):
+        if name in ends:
+            run[name] = create_exchange(22, f"/v1/sources/{source}", "", 204)
+            run[name].method = "DELETE"
+    if "lapse" in ends or "silence" in ends:
+        run["return"] = create_write(22, create_reading(11, 1.5), "duplicates")
+        run["return"].request["source"] = "plc"
+    if "lapse" in ends:
+        run["lapse"] = create_exchange(0, "lapsing_source", "plc", 0)
+    if "stopped_feed" in ends:
+        interval = {"start": 22 * SECOND, "end": 23 * SECOND}
+        run["stopped_feed"] = create_exchange(23, "stopped_feed", interval, 0)
+    history.append(create_reading(22, None, 2**32 - 1) | mark)
+    run["verify"].response["reading_count"] = len(history)
+    expected = set() if is_valid else {"P2 outage marks"}
+    assert list_failed_checks(tmp_path, run, history) == expected
 
 
 @pytest.mark.parametrize(
