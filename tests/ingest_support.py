@@ -36,20 +36,37 @@ def get_future_time(delay: int = 2 * SECOND) -> int:
     return (time.time_ns() + delay) // MILLISECOND * MILLISECOND
 
 
+def omit_close_marks(entries: list[Any]) -> list[Any]:
+    """Omits each outage mark that is the last exported reading of its sensor."""
+    last_entries = {entry["sensor"]: entry for entry in entries}
+    return [
+        entry
+        for entry in entries
+        if entry["sequence"] < MIN_OUTAGE_SEQUENCE
+        or entry["value"] is not None
+        or entry is not last_entries[entry["sensor"]]
+    ]
+
+
 def export_readings(
-    cluster: LocalCluster, first_time: int, last_time: int, node: int = 0
+    cluster: LocalCluster,
+    first_time: int,
+    last_time: int,
+    node: int = 0,
+    is_source_closed: bool = False,
 ) -> list[tuple[str, int, Any]]:
     """Returns (sensor, time, value) of each reading in the closed interval.
 
-    Omits the readings that record the end of a hold.
+    With `is_source_closed`, applies omit_close_marks.
     """
     cluster.wait_for_commit(last_time, node)
     response = cluster.send_until_decided(
         "GET", f"/v1/readings?from={first_time - 1}&to={last_time}", node=node
     )
     assert response.status == 200, response.body
-    lines = map(json.loads, response.body.splitlines())
-    entries = (line for line in lines if line["sequence"] < MIN_OUTAGE_SEQUENCE)
+    entries = list(map(json.loads, response.body.splitlines()))
+    if is_source_closed:
+        entries = omit_close_marks(entries)
     return [(e["sensor"], parse_time(e["time"]), e["value"]) for e in entries]
 
 

@@ -28,7 +28,9 @@ def load_recording(*paths):
 
 def assert_history_equals(cluster, readings, node=0):
     times = [time for _, time, _ in readings]
-    stored = export_readings(cluster, min(times), max(times), node)
+    stored = export_readings(
+        cluster, min(times), max(times), node, is_source_closed=True
+    )
     assert sorted(stored, key=lambda r: r[:2]) == sorted(readings, key=lambda r: r[:2])
 
 
@@ -104,7 +106,7 @@ def test_replays_valid_rows_and_names_the_others(start_cluster, tmp_path):
     assert result.returncode == 1
     assert "row 3, column A (Time)" in result.stderr
     t = parse_time(json.loads(result.stdout)["start_time"]) + 1
-    assert export_readings(cluster, t, t + SECOND) == [
+    assert export_readings(cluster, t, t + SECOND, is_source_closed=True) == [
         ("weld.current", t, 7.5),
         ("seal.flow", t, None),
         ("weld.body", t + SECOND // 4, "007"),

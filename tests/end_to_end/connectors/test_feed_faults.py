@@ -50,7 +50,8 @@ def test_counts_each_resend_once(start_cluster, tmp_path):
         report = json.loads(feed.communicate(timeout=120)[0])
 
     times = [json.loads(line)["time"] for line in path.read_text().splitlines()]
-    stored = export_readings(cluster, min(times), max(times) + 2 * SECOND)
+    end_time = max(times) + 2 * SECOND
+    stored = export_readings(cluster, min(times), end_time, is_source_closed=True)
     assert report["acknowledged"] == len(stored)
 
 

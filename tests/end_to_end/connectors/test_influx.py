@@ -140,12 +140,16 @@ def test_fault_that_cleared_during_an_outage_does_not_stay_set(
     assert [(sensor, value) for sensor, _, value in readings] == [
         ("weld.fault", True),
         ("weld.fault", False),
+        # The close is the start of an outage.
+        ("weld.fault", None),
     ]
 
 
 def test_applies_precision(cluster):
     t = get_future_time(3 * SECOND) // SECOND * SECOND
-    for index, (name, unit) in enumerate([("us", 1000), ("ms", 10**6), ("s", SECOND)]):
+    for index, (name, unit) in enumerate(
+        [("us", 1000), ("ms", 10**6), ("s", SECOND)]
+    ):
         line = f"weld current={index} {t // unit - 1}"
         assert write_lines(cluster, line, f"precision={name}").status == 204
 

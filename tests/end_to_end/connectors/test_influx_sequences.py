@@ -9,10 +9,10 @@ import pytest
 
 from ingest_support import (
     INGEST_PLANT,
-    MIN_OUTAGE_SEQUENCE,
     SECOND,
     export_readings,
     get_future_time,
+    omit_close_marks,
 )
 from local_cluster import parse_time, wait_until
 from support.line_writer_model import FLUSH_COUNT, PROFILES, Writer, create_plant
@@ -85,14 +85,14 @@ def write_request(cluster, sensor, query, symbols, value_time):
 def export_entries(cluster, first_time, last_time):
     cluster.wait_for_commit(last_time)
     target = f"/v1/readings?from={first_time - 1}&to={last_time}"
-    lines = map(json.loads, cluster.send_until_decided("GET", target).body.splitlines())
-    return [line for line in lines if line["sequence"] < MIN_OUTAGE_SEQUENCE]
+    lines = cluster.send_until_decided("GET", target).body.splitlines()
+    return list(map(json.loads, lines))
 
 
 def export_symbols(cluster, value_time):
     symbols = dict.fromkeys(CASES, "")
     end_time = max(value_time, time.time_ns())
-    for reading in export_entries(cluster, value_time, end_time):
+    for reading in omit_close_marks(export_entries(cluster, value_time, end_time)):
         symbol = "-" if reading["value"] is None else str(reading["value"])
         is_resend = "original_time" in reading
         symbols[reading["sensor"]] += f"({symbol})" if is_resend else symbol

@@ -80,6 +80,27 @@ def test_last_value_of_a_timestamp_counts(cluster, requests, expected):
     assert [value for *_, value in export_readings(cluster, time, time)] == expected
 
 
+def test_value_returns_within_a_second_and_precedes_the_close(start_cluster):
+    cluster = start_cluster("--max-hold=5m", plant=INGEST_PLANT, node_count=1)
+    second = get_future_time(2 * SECOND) // SECOND
+    time = second * SECOND
+    hold = {"source": "holder", "watermark": get_future_time(0), "readings": []}
+    assert cluster.send_until_decided("POST", "/v1/readings", hold).status == 200
+    path = "/api/v2/write?precision=s&source=telegraf&max_disorder=1s"
+    for values in ("01", "0"):
+        body = "".join(f"weld fault={value}i {second}\n" for value in values)
+        assert cluster.send_until_decided("POST", path, body.encode()).status == 204
+    for source in ("telegraf", "holder"):
+        cluster.send_until_decided("DELETE", f"/v1/sources/{source}")
+
+    *readings, mark = export_readings(cluster, time, max(time + 1, get_future_time()))
+    assert readings == [("weld.fault", time, value) for value in (0, 1, 0)]
+    assert (mark[0], mark[2]) == ("weld.fault", None) and mark[1] > time
+    state = cluster.get_json(f"/v1/objects/weld?at={time}")["state"]
+    assert state["sensors"]["weld.fault"]["value"] == 0
+    assert state["status"] != "down"
+
+
 def test_delayed_request_restores_no_value(cluster):
     def write_values(values, heartbeat_time):
         body = "".join(f"weld fault={value}i {time}\n" for value in values)
@@ -87,14 +108,15 @@ def test_delayed_request_restores_no_value(cluster):
         path = "/api/v2/write?source=delayed&max_disorder=1s"
         cluster.send_until_decided("POST", path, body.encode())
         cluster.send_until_decided("DELETE", "/v1/sources/delayed")
-        readings = export_readings(cluster, time, max(time, get_future_time(0)))
+        end_time = max(time, get_future_time(0))
+        readings = export_readings(cluster, time, end_time, is_source_closed=True)
         return [value for sensor, _, value in readings if sensor == "weld.fault"]
 
     time = get_future_time(6 * SECOND)
     assert write_values("10", time) == [1, 0]
     assert write_values("1", time - 1) == [1, 0]
-    # A later heartbeat shows that the request is no copy.
-    assert write_values("1", get_future_time(30 * SECOND)) == [1, 0, 1]
+    # A later heartbeat shows that the request is no copy. It follows a close.
+    assert write_values("1", get_future_time(30 * SECOND)) == [1, 0, None, 1]
 
 
 def test_telegraf_gets_no_status_that_delays_its_retry(start_cluster):

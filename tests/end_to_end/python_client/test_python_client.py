@@ -45,7 +45,13 @@ def write_series(writer, count):
 def assert_stored_once(client, readings):
     client.wait_for_commit(readings[-1].time)
     stored = client.iterate_readings(readings[0].time - 1, readings[-1].time)
-    assert [x for x in stored if x.sequence < MIN_OUTAGE_SEQUENCE] == readings
+    # The closes of this writer and of earlier ones mark the KPI sensors.
+    marks = [("weld.fault", None), ("weld.body", None)]
+    assert readings == [
+        x
+        for x in stored
+        if x.sequence < MIN_OUTAGE_SEQUENCE or (x.sensor, x.value) not in marks
+    ]
 
 
 def test_written_readings_are_in_committed_queries(cluster, client):
