@@ -8,6 +8,7 @@
 #include "api/orders/order_list.h"
 #include "base/record_codec.h"
 #include "http/request_parsing.h"
+#include "plant/inventory/inventory_records.h"
 #include "plant/tracking/directory.h"
 
 namespace twinwarp {
@@ -99,10 +100,12 @@ bool is_entry_pending(const PlantVersion& version, const ObjectState& state,
                       const plant::PartId& id) {
   const plant::ObjectDefinition& origin =
       version.get_definition().objects[state.object];
-  if (origin.type == plant::ObjectType::kRemoved) return false;
   const plant::StateView view(state.bytes);
   const std::uint64_t serial_number = id.get_serial_number();
-  std::uint64_t next_serial_number = view.get_core().admitted_count;
+  std::uint64_t next_serial_number =
+      view.get_core().admitted_count +
+      view.copy_record<plant::SerialOffsetRecord>().offset;
+  // A later edit may restore a removed source, which continues its numbers.
   if (origin.type != plant::ObjectType::kSource)
     return serial_number >= next_serial_number;
   if (!version.has_gates())

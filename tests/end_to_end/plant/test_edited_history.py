@@ -118,6 +118,43 @@ def test_every_departed_body_is_found(start_cluster, seed):
         assert node.send_until_decided("GET", f"/v1/parts/{part_id}").status == 404
 
 
+def check_last_seen(node, part_id, exit_time):
+    trace = node.get_json(f"/v1/parts/{part_id}")
+    assert 0 < exit_time - parse_time(trace["last_seen"]) <= SECOND // 1000, trace
+
+
+def wait_for_exit(node, part_id, after=0):
+    def get_exit_time():
+        exit_time = list_exit_times(node, node.get_commit_point()).get(part_id, 0)
+        return exit_time > after and exit_time
+
+    return wait_until(get_exit_time)
+
+
+def test_bodies_of_a_restored_source_are_found(start_cluster):
+    node = start_cluster(plant=create_plant(), node_count=1)
+    apply_plant(node, create_plant("second"))
+    advance_commit_point(node, 3)
+    restore_time = apply_plant(node, create_plant())
+    end_time = advance_commit_point(node, 2)
+    exit_times = {
+        part_id: exit_time
+        for part_id, exit_time in list_exit_times(node, end_time).items()
+        if part_id.startswith("P0-") and exit_time > restore_time
+    }
+    assert exit_times
+    for part_id, exit_time in exit_times.items():
+        check_last_seen(node, part_id, exit_time)
+
+
+def test_bodies_are_found_after_a_source_skips_serial_numbers(start_cluster):
+    node = start_cluster(plant=create_plant(), node_count=1)
+    body = {"changes": [{"part": "P0-5000", "move_to": "belt"}]}
+    post_json(node, "/v1/changes", body)
+    check_last_seen(node, "P0-5000", wait_for_exit(node, "P0-5000"))
+    check_last_seen(node, "P0-5001", wait_for_exit(node, "P0-5001"))
+
+
 def test_body_is_found_after_its_entry_expires(start_cluster):
     node = start_cluster(
         "--retention=12s", plant=create_plant(travel_time="13s"), node_count=1
