@@ -31,11 +31,12 @@ The readings precede the request's time by 1 µs, which leaves room for nine att
 | 3 | Homes learn the holders; the first object learns of busy ones |
 | 4, 5 | Broadcast of an abort |
 | 6 to 8 | Homes send claims, holders send copies |
-| 9 | Holders release the claimed parts; listed objects withdraw their unlisted parts and place the others |
+| 9, 10 | Listed objects [correct the flows and gates](inventory-accounting.md) |
+| 11 | Holders release the claimed parts; listed objects withdraw their unlisted parts and place the others |
 
-At first, holders released their parts at depth 7. The property test found the flaw at seed 139: an emptied station granted a credit before depth 9, and then held two parts.
+At first, holders released their parts at depth 7. The property test found the flaw at seed 139: an emptied station granted a credit before the placement, and then held two parts.
 
-Delivered parts wait in records until depth 9. In slots they would grow a station's ring beyond one slot, which would keep it off the specialized handlers for good.
+Delivered parts wait in records until the placement. In slots they would grow a station's ring beyond one slot, which would keep it off the specialized handlers for good.
 
 A part in transit is a pending event, which a handler cannot cancel. Its `InTransitRecord` gets the ID zero: queries count it as withdrawn, and it is dropped on arrival.
 

@@ -6,4 +6,4 @@
 - **Fix.** The migration gives a body the new depth of the nearest inspection that had its former depth.
 - **Test.** `LoopDepthTest.AreasCountABodyOnceAfterAnEditOfTheOuterLoop`.
 - **Cost.** In an edit, one search of the loop for each object with such bodies; not measured.
-- **Left.** If an edit changes a body's own loop or its area borders, that body can still count twice or not at all in an area.
+- **Left.** If an edit changes a body's own loop, that body can still count twice or not at all in an area. [Moved borders](moved_border_miscounts_area_jobs.md) are corrected.

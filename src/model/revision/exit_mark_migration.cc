@@ -24,15 +24,18 @@ void replace_exit_marks(std::vector<Event>& events, ExitMarkMapper map_marks) {
   }
 }
 
+bool is_exit_marked(const PlantDefinition& plant, ObjectIndex holder,
+                    AreaIndex area) {
+  const std::vector<AreaProfile>& profiles = plant.area_profiles;
+  return area < profiles.size() && profiles[area].exit_mask != 0 &&
+         profiles[area].loop == profiles[plant.objects[holder].area].loop;
+}
+
 ExitMarks convert_exit_marks(const PlantDefinition& former,
                              const PlantDefinition& next, ObjectIndex holder,
                              ExitMarks marks) {
-  const std::uint32_t former_loop =
-      former.area_profiles[former.objects[holder].area].loop;
   const auto is_known = [&](AreaIndex area) {
-    return area < former.areas.size() &&
-           former.area_profiles[area].exit_mask != 0 &&
-           former.area_profiles[area].loop == former_loop;
+    return is_exit_marked(former, holder, area);
   };
   const std::vector<AreaProfile>& profiles = next.area_profiles;
   const AreaProfile& own = profiles[next.objects[holder].area];

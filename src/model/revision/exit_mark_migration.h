@@ -14,6 +14,10 @@ using ExitMarkMapper = absl::FunctionRef<ExitMarks(ObjectIndex, const Slot&)>;
 void replace_exit_marks(Step& step, ExitMarkMapper map_marks);
 void replace_exit_marks(std::vector<Event>& events, ExitMarkMapper map_marks);
 
+// Whether the marks of a part in `holder` tell if it has left `area`.
+bool is_exit_marked(const PlantDefinition& plant, ObjectIndex holder,
+                    AreaIndex area);
+
 // Converts the `marks` of a part in `holder` from the revision `former` to
 // `next`. Where they are silent, it has left the dominators of its area.
 ExitMarks convert_exit_marks(const PlantDefinition& former,

@@ -8,6 +8,7 @@
 
 #include "absl/container/flat_hash_map.h"
 #include "model/resumption_event.h"
+#include "model/revision/area_job_migration.h"
 #include "model/revision/exit_mark_migration.h"
 #include "model/revision/link_migration.h"
 #include "plant/changes/removal.h"
@@ -220,12 +221,13 @@ class ObjectRevision {
   }
 
   void revise_exit_marks() {
-    const auto map_marks = [&](ObjectIndex holder, const Slot& slot) {
-      return convert_exit_marks(former_plant_, plant_, holder,
-                                slot.get_exit_marks());
+    AreaJobMigration migration(former_plant_, former_, step_);
+    const auto map_marks = [&](ObjectIndex, const Slot& slot) {
+      return migration.convert_part(slot);
     };
     replace_exit_marks(step_, map_marks);
     replace_exit_marks(events_, map_marks);
+    migration.send_corrections();
   }
 
   void revise_loans() {

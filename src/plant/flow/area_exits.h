@@ -14,4 +14,21 @@ void count_repeated_exit(Step& step, ExitMarks marks);
 // with which it arrives at `receiver`.
 void record_area_exit(Step& step, std::uint32_t position, ObjectIndex receiver);
 
+// Returns `marks` with those of the areas that each part leaves before `area`.
+ExitMarks add_dominator_marks(const PlantDefinition& plant, AreaIndex area,
+                              ExitMarks marks);
+
+// To an exit of an area: `count` is added to its AreaJobsRecord.
+struct AreaJobsMessage {
+  MessageKind kind = MessageKind::kAreaJobs;
+  std::array<std::uint8_t, 7> reserved{};
+  std::int64_t count = 0;
+};
+
+void withdraw_area_jobs(Step& step, std::int64_t count);
+
+// Returns the share of AreaJobsRecord::count that has been made up for.
+std::int64_t count_withdrawn_area_jobs(const ObjectDefinition& object,
+                                       const StateView& state);
+
 }  // namespace twinwarp::plant

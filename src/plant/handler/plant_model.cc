@@ -8,6 +8,7 @@
 #include "plant/changes/retired_changes.h"
 #include "plant/definition/sensors.h"
 #include "plant/estimation/observations.h"
+#include "plant/flow/area_exits.h"
 #include "plant/flow/credit_mode.h"
 #include "plant/flow/exit_reservation.h"
 #include "plant/flow/flow.h"
@@ -15,6 +16,7 @@
 #include "plant/flow/transfer_time.h"
 #include "plant/flow/transit_time.h"
 #include "plant/inventory/census.h"
+#include "plant/inventory/gate_settlement.h"
 #include "plant/kpi/disagreement.h"
 #include "plant/kpi/observed_time.h"
 #include "plant/orders/orders.h"
@@ -122,6 +124,9 @@ void dispatch_message(Step& step, const Event& event, const Message& message) {
       return handle_order_message(step, event.sender, message);
     case MessageKind::kRepair:
       return handle_repair_message(step, event.sender, message);
+    case MessageKind::kAreaJobs:
+      return withdraw_area_jobs(step,
+                                event.payload.decode<AreaJobsMessage>().count);
     case MessageKind::kExitLogRequest:
       return step.set_tracking_flag(kLogsExits, true);
     case MessageKind::kSupplyQuery:
@@ -185,6 +190,7 @@ void handle_reading(const PlantModel& model, const Reading& reading,
   } else if (!apply_reading(step, reading)) {
     return;
   }
+  resume_counter_settlement(step, reading.sensor);
   advance_object(step);
 }
 
@@ -206,7 +212,7 @@ bool is_stale_timer(const Event& event, MessageKind kind, const Core& core) {
     return handle_directory_message(step, event, message);
   }
   if (message.kind == MessageKind::kInventory) {
-    return handle_inventory_message(step, event.sender, message);
+    return handle_inventory_message(step, event);
   }
   advance_clocks(step);
   dispatch_message(step, event, message);

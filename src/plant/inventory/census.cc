@@ -2,7 +2,10 @@
 
 #include <algorithm>
 
+#include "plant/inventory/gate_settlement.h"
 #include "plant/inventory/placement.h"
+#include "plant/orders/orders.h"
+#include "plant/tracking/contents.h"
 #include "plant/tracking/directory.h"
 #include "plant/tracking/tracking_hooks.h"
 
@@ -17,7 +20,9 @@ constexpr std::uint32_t kMaxBackoffExponent = 40;
 // the whole plant. kCensus has depth 2, and its abort has depth 5.
 constexpr std::uint32_t kClaimDepth = 6;
 // After kClaim and kDelivery.
-constexpr std::uint32_t kPlacementDepth = kClaimDepth + 3;
+constexpr std::uint32_t kAccountingDepth = kClaimDepth + 3;
+// After the messages to gates and to the objects on the ways of moved bodies.
+constexpr std::uint32_t kPlacementDepth = kAccountingDepth + 2;
 
 void send_to_home(Step& step, InventoryStep purpose, const PartId& id,
                   bool flag = false) {
@@ -135,6 +140,23 @@ void abort_census(Step& step, const Message& census) {
   schedule_census(step, census.number + 1, census.part.id.low);
 }
 
+bool is_census_incomplete(const Step& step) {
+  return step.get_view().copy_record<IncompleteCensusRecord>().time ==
+         step.get_time();
+}
+
+void broadcast_omission(Step& step) {
+  if (is_census_incomplete(step)) return;
+  step.upsert_record<IncompleteCensusRecord>().time = step.get_time();
+  broadcast_census_message(step, InventoryStep::kOmissionRelay, {}, SIZE_MAX,
+                           kCensusGroupSize);
+}
+
+void record_omission(Step& step) {
+  if (step.get_view().find_record<CensusParticipantRecord>() != nullptr)
+    step.upsert_record<IncompleteCensusRecord>().time = step.get_time();
+}
+
 void join_census(Step& step) {
   if (step.get_view().find_record<CensusParticipantRecord>() != nullptr) return;
   step.append_record(CensusParticipantRecord{});
@@ -154,6 +176,9 @@ void answer_census(Step& step, const Message& census) {
       send_to_home(step, InventoryStep::kPresence, id);
   }
   const StateView state = step.get_view();
+  // The directory knows of the other parts.
+  if (!has_directory(step) && !can_list_all_parts(state))
+    send_inventory_message(step, kCensusRoot, InventoryStep::kOmission);
   if (state.find_record<InventoryRecord>() == nullptr &&
       state.find_record<PlacementRecord>() == nullptr &&
       state.find_record<PartRequestRecord>() == nullptr)
@@ -162,7 +187,39 @@ void answer_census(Step& step, const Message& census) {
   join_census(step);
 }
 
-// No object holds the ID of `request`.
+// `last_holder` is kNoObject for an unknown body.
+void send_adoption(Step& step, ObjectIndex requester, const PartId& id,
+                   ObjectIndex last_holder) {
+  send_inventory_message(step, requester, InventoryStep::kDelivery,
+                         {.flag = true,
+                          .number = last_holder & Slot::kObjectMask,
+                          .part = {.id = id}});
+}
+
+// Returns the object up to which the flow has counted the body, or kNoObject.
+ObjectIndex find_last_holder(const PlantDefinition& plant,
+                             const DepartureRecord& departure) {
+  const bool is_sink =
+      plant.objects[departure.object].type == ObjectType::kSink;
+  const bool is_withdrawn = departure.reason == DepartureReason::kWithdrawn ||
+                            departure.reason == DepartureReason::kUnaccounted;
+  return (is_sink ? departure.reason == DepartureReason::kShipped
+                  : is_withdrawn)
+             ? departure.object
+             : kNoObject;
+}
+
+// If the census is incomplete, a part may have any ID that has been generated.
+void answer_serial_reservation(Step& step, const Message& message) {
+  const PartId& id = message.part.id;
+  const bool is_unused = reserve_serial_number(step, id.get_serial_number());
+  if (!message.flag) return;
+  if (is_unused) return send_adoption(step, message.number, id, kNoObject);
+  send_inventory_message(step, message.number, InventoryStep::kRejection,
+                         {.part = {.id = id}});
+}
+
+// No object has listed the ID of `request`.
 void serve_absent_part(Step& step, const PartRequestRecord& request) {
   const PartId& id = request.id;
   // The directory may have reserved the ID for a reader.
@@ -172,22 +229,23 @@ void serve_absent_part(Step& step, const PartRequestRecord& request) {
                                   InventoryStep::kRejection,
                                   {.part = {.id = id}});
   }
+  ObjectIndex last_holder = kNoObject;
   if (const auto* const departure =
           step.get_view().find_record_by_id<DepartureRecord>(id)) {
-    // The body counts as one job, as when a reader sees it again.
-    if (departure->reason == DepartureReason::kShipped) {
-      step.send_message(departure->object, 0,
-                        {.kind = MessageKind::kRecall, .part = {.id = id}});
-    }
+    last_holder = find_last_holder(step.get_plant(), *departure);
     step.erase_record(departure);
   }
   if (id.is_generated() && id.get_origin() < step.get_plant().objects.size()) {
     send_inventory_message(step, id.get_origin(),
                            InventoryStep::kSerialReservation,
-                           {.part = {.id = id}});
+                           {.flag = is_census_incomplete(step),
+                            .number = request.requester,
+                            .part = {.id = id}});
+    if (is_census_incomplete(step)) return;
   }
-  send_inventory_message(step, request.requester, InventoryStep::kDelivery,
-                         {.flag = true, .part = {.id = id}});
+  // The order must start before a placement can free a slot for its source.
+  report_new_id(step, id, request.requester);
+  send_adoption(step, request.requester, id, last_holder);
 }
 
 void serve_part_requests(Step& step) {
@@ -207,6 +265,7 @@ void serve_part_requests(Step& step) {
 void handle_census_tick(Step& step) {
   if (step.get_view().find_record<CensusParticipantRecord>() == nullptr) return;
   if (step.get_depth() == kClaimDepth) serve_part_requests(step);
+  if (step.get_depth() == kAccountingDepth) report_corrections(step);
   if (step.get_depth() < kPlacementDepth)
     return send_inventory_message(step, step.get_index(), InventoryStep::kTick);
   step.erase_all_records<CensusParticipantRecord>();
@@ -258,14 +317,14 @@ void request_correction(Step& step, const PartCorrection& correction) {
       correction.id == PartId{} ? UINT64_MAX : get_filter_bit(correction.id));
 }
 
-void handle_inventory_message(Step& step, ObjectIndex sender,
-                              const Message& message) {
+void handle_inventory_message(Step& step, const Event& event) {
   if (!step.is_live()) return;
+  const auto message = event.payload.decode<Message>();
   switch (const auto purpose = static_cast<InventoryStep>(message.link)) {
     case InventoryStep::kRequest:
     case InventoryStep::kCancellation:
     case InventoryStep::kPresence:
-      return update_part_request(step, sender, purpose, message);
+      return update_part_request(step, event.sender, purpose, message);
     case InventoryStep::kSchedule:
       return step.get_index() == kCensusRoot
                  ? schedule_census(step, 0, message.part.id.low)
@@ -291,9 +350,32 @@ void handle_inventory_message(Step& step, ObjectIndex sender,
       return record_discrepancy(step, Discrepancy::kRejectedChange,
                                 message.part.id);
     case InventoryStep::kSerialReservation:
-      return reserve_serial_number(step, message.part.id.get_serial_number());
+      return answer_serial_reservation(step, message);
     case InventoryStep::kCarrierLoan:
       return record_carrier_loan(step);
+    case InventoryStep::kOmission:
+      return broadcast_omission(step);
+    case InventoryStep::kOmissionRelay:
+      return broadcast_census_message(step, InventoryStep::kIncompleteCensus,
+                                      {}, step.get_index() + kCensusGroupSize,
+                                      1);
+    case InventoryStep::kIncompleteCensus:
+      return record_omission(step);
+    case InventoryStep::kCrossing:
+      apply_crossing(step, event.payload.decode<CrossingMessage>());
+      if (step.get_object().has_completion_sensor) join_census(step);
+      return;
+    case InventoryStep::kReaderCrossing:
+      return apply_reader_crossing(step, message.part.id, message.flag);
+    case InventoryStep::kRecall:
+      return recall_shipments(step, message.number);
+    case InventoryStep::kFlowCorrection:
+      return handle_flow_correction(
+          step, event.payload.decode<FlowCorrectionMessage>());
+    case InventoryStep::kSectionPlacement:
+      add_section_placement(step,
+                            event.payload.decode<SectionPlacementMessage>());
+      return join_census(step);
   }
 }
 

@@ -15,7 +15,6 @@ void request_correction(Step& step, const PartCorrection& correction);
 
 // Handles MessageKind::kInventory. Requires: advance_clocks has not been called
 // for this event.
-void handle_inventory_message(Step& step, ObjectIndex sender,
-                              const Message& message);
+void handle_inventory_message(Step& step, const Event& event);
 
 }  // namespace twinwarp::plant

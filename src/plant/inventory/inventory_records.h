@@ -23,7 +23,8 @@ struct PlacementRecord {
 
   enum class Delivery : std::uint32_t { kNone, kMoved, kAdopted };
 
-  // With kAdopted, a unit_count of 0 means that only the ID is known.
+  // With kAdopted, a unit_count of 0 means that only the ID is known. The
+  // previous object is the one in which the model has the body, or had it last.
   Slot slot{};
   Delivery delivery = Delivery::kNone;
   std::uint32_t is_in_inventory = 0;
@@ -68,6 +69,43 @@ struct CensusParticipantRecord {
   std::uint64_t reserved = 0;
 };
 
+// On the first object and the participants of the census at `time`, in which an
+// object could not list all of its parts.
+struct IncompleteCensusRecord {
+  static constexpr RecordKind kKind = RecordKind{290};
+
+  Time time = kMinTime;
+};
+
+// The unknown bodies that the census at `time` has adopted here, minus the
+// parts that it has withdrawn, as far as no corrected flow explains them yet.
+// The oldest is first.
+struct CensusGainRecord {
+  static constexpr RecordKind kKind = RecordKind{291};
+
+  Time time = kMinTime;
+  std::int64_t count = 0;
+};
+
+// On a gate that a census has affected, until it is settled. The key is the
+// GateKind. See plant/inventory/gate_settlement.h.
+struct GateCensusRecord {
+  static constexpr RecordKind kKind = RecordKind{292};
+
+  // Of the first and the last such census.
+  Time first_time = kMaxTime;
+  Time time = kMinTime;
+  // The sum of their SectionPlacementMessage::gain. The others are of the last.
+  std::int64_t gain = 0;
+  std::int64_t listed_capacity = 0;
+  // The bodies that it has moved past the gate, minus those moved back.
+  std::int64_t forward_count = 0;
+  // GateRecord::passed_count after it, and the finished parts among those.
+  std::int64_t passed_count = 0;
+  std::uint32_t finished_count = 0;
+  std::uint32_t has_inventory = 0;
+};
+
 // The serial numbers that an object skips, because adopted parts have them.
 struct SerialOffsetRecord {
   static constexpr RecordKind kKind = RecordKind::kSerialOffset;
@@ -96,13 +134,65 @@ enum class InventoryStep : std::uint16_t {
   // To the holder: send a copy of `part` to the object `number`, unless `flag`
   // asks for its removal.
   kClaim,
-  // To the requester. With `flag`, `part` is to be adopted.
+  // To the requester. With `flag`, `part` is to be adopted. `number` is as for
+  // MessageKind::kPart.
   kDelivery,
   kRejection,
-  // To the origin of the generated ID of an adopted `part`.
+  // To the origin of the generated ID of an adopted `part`. With `flag`, the
+  // census is incomplete, and the origin answers the requester `number`.
   kSerialReservation,
   // To a pool: an adopted or moved part is on one of its carriers.
   kCarrierLoan,
+  // To the first object, and from there like kRelay and kCensus; see
+  // IncompleteCensusRecord.
+  kOmission,
+  kOmissionRelay,
+  kIncompleteCensus,
+  // See CrossingMessage.
+  kCrossing,
+  // To a reader: `part` has moved past it with `flag`, or else back.
+  kReaderCrossing,
+  // To a sink: `number` bodies that it has shipped are in the plant.
+  kRecall,
+  // See SectionPlacementMessage.
+  kSectionPlacement,
+  // See FlowCorrectionMessage.
+  kFlowCorrection,
+};
+
+// From a settled counter to the next gates: `count` of the parts that have
+// arrived did not exist, or if it is negative, that many more did. The
+// CensusGainRecords from `census_time` on account for them first.
+struct FlowCorrectionMessage {
+  MessageKind kind = MessageKind::kInventory;
+  std::uint8_t reserved = 0;
+  InventoryStep purpose = InventoryStep::kFlowCorrection;
+  std::uint32_t more_reserved = 0;
+  std::int64_t count = 0;
+  Time census_time = kMinTime;
+};
+
+// To an object on the way of moved bodies. The counts are the bodies that have
+// moved forward over `output`, minus those that have moved back.
+struct CrossingMessage {
+  MessageKind kind = MessageKind::kInventory;
+  std::uint8_t reserved = 0;
+  InventoryStep purpose = InventoryStep::kCrossing;
+  std::uint32_t output = 0;
+  std::int64_t passage_count = 0;
+  // Without those that ExitMarks account for.
+  std::int64_t job_count = 0;
+};
+
+// From an object that has placements to the next gates.
+struct SectionPlacementMessage {
+  MessageKind kind = MessageKind::kInventory;
+  bool is_inventory = false;
+  InventoryStep purpose = InventoryStep::kSectionPlacement;
+  // The slots whose contents an inventory sets.
+  std::uint32_t capacity = 0;
+  // As CensusGainRecord::count.
+  std::int64_t gain = 0;
 };
 
 inline void send_inventory_message(Step& step, ObjectIndex receiver,

@@ -190,6 +190,71 @@ TEST(InventoryTest, AdoptedBodyGetsTheAttributesOfItsOrder) {
   EXPECT_THAT(list_ids(plant, "link"), ElementsAre("C"));
 }
 
+TEST(InventoryTest, SourceDoesNotBuildTheOrderOfAListedBody) {
+  TestPlant plant(format_plant_file(
+      R"({"name":"in","type":"source","next":["weld"]},
+         {"name":"weld","type":"station","cycle_time":"10m","next":["belt"]},
+         {"name":"belt","type":"conveyor","capacity":5,"travel_time":"1m","next":["out"]},
+         {"name":"out","type":"sink"})"));
+  plant.add_changes(R"({"orders":[{"id":"A","sequence":1},
+      {"id":"B","sequence":2},{"id":"C","sequence":3}]})");
+  load_inventory(plant, kSecond, json::parse(R"({"weld":["A"]})"));
+  load_inventory(plant, 2 * kSecond, json::parse(R"({"belt":["A","B"]})"));
+  plant.run_until(3 * kSecond);
+  EXPECT_THAT(list_ids(plant, "belt"), ElementsAre("A", "B"));
+  EXPECT_THAT(list_ids(plant, "weld"), ElementsAre("C"));
+}
+
+TEST(InventoryTest, BodyThatReturnsAfterItsShipmentIsOneJob) {
+  TestPlant plant(format_plant_file(
+      R"({"name":"in","type":"source","interval":"100h","next":["belt"]},
+         {"name":"belt","type":"conveyor","capacity":5,"travel_time":"1m","next":["out"]},
+         {"name":"out","type":"sink"})"));
+  for (const char* const id : {"VIN1", "VIN2"}) {
+    const std::int64_t job_count = plant.get_kpi_totals().plant.job_count;
+    for (int count = 0; count < 3; ++count) {
+      const Duration time = plant.take_snapshot().time - kTestStartTime;
+      correct_part(plant, time + kMinute, {{"part", id}, {"move_to", "belt"}});
+      plant.run_until(time + 5 * kMinute);
+    }
+    EXPECT_EQ(plant.get_kpi_totals().plant.job_count, job_count + 1) << id;
+  }
+}
+
+TEST(InventoryTest, RejectsGeneratedIdThatATransferMayHide) {
+  TestPlant plant(format_plant_file(
+      R"({"name":"in","type":"source","interval":"1s","next":["link"]},
+         {"name":"link","type":"transfer","capacity":150,"travel_time":"1h","next":["store"]},
+         {"name":"store","type":"buffer","capacity":5,"next":["out"]},
+         {"name":"out","type":"sink"})"));
+  load_inventory(plant, 10 * kMinute,
+                 {{"store", {"P0-50", "P0-120", "P0-900", "VIN1"}}});
+  EXPECT_THAT(list_ids(plant, "store"), ElementsAre("P0-50", "P0-900", "VIN1"));
+  correct_part(plant, 11 * kMinute, {{"part", "P0-130"}, {"move_to", "store"}});
+  EXPECT_EQ(plant.get_last_discrepancy("store"), "rejected_change");
+  check_parts(plant.get_definition(), plant.take_snapshot());
+}
+
+TEST(InventoryTest, EarlierCountsDoNotMoveAPlacedBody) {
+  for (const char* const object : {"store", "weld"}) {
+    for (const bool is_inventory : {true, false}) {
+      TestPlant plant = create_store_line(
+          R"({"name":"count","object":"weld","kind":"counter"})");
+      plant.add_reading(11 * kMinute, "count", 10);
+      plant.add_reading(11 * kMinute + kSecond, "count", 11);
+      const Duration time = 11 * kMinute + 2 * kSecond;
+      if (is_inventory) {
+        load_inventory(plant, time, {{object, json::array({"VIN1"})}});
+      } else {
+        correct_part(plant, time, {{"part", "VIN1"}, {"move_to", object}});
+      }
+      EXPECT_THAT(list_ids(plant, object), ElementsAre("VIN1"));
+      EXPECT_THAT(list_ids(plant.run_until(time + kMinute), "weld"),
+                  ElementsAre("VIN1"));
+    }
+  }
+}
+
 TEST(InventoryTest, ErrorsNameTheRow) {
   const TestPlant plant = create_store_line();
   for (const auto& [objects, expected] :

@@ -2,10 +2,13 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 
 #include "plant/flow/flow.h"
 #include "plant/flow/jobs.h"
 #include "plant/flow/transit_time.h"
+#include "plant/inventory/gate_settlement.h"
+#include "plant/inventory/move_paths.h"
 #include "plant/resources/availability.h"
 #include "plant/resources/loans.h"
 #include "plant/state/held_parts.h"
@@ -23,9 +26,12 @@ constexpr std::uint32_t kMaxCensusPartCount = 65536;
 constexpr Duration kPlacementHoldTime = kMillisecond;
 
 void hold_slot(Step& step, Slot& slot) {
-  // A `count` sensor may have kept a finished part from using its credit.
-  if (slot.stage == Stage::kFinished && !step.is_station() &&
-      !step.get_object().has_completion_sensor)
+  // A finished part would use any credit, such as that for a freed slot. Its
+  // job ends again, unless that would count twice.
+  const ObjectDefinition& object = step.get_object();
+  if (slot.stage == Stage::kFinished && !object.has_completion_sensor &&
+      object.type != ObjectType::kInspection &&
+      !(step.is_station() && object.has_variant_times))
     slot.stage = Stage::kInProgress;
   if (slot.stage != Stage::kInProgress) return;
   slot.ready_clock = std::max(slot.ready_clock,
@@ -109,6 +115,8 @@ Part adopt_part(Step& step, Part part) {
 void append_delivered_part(Step& step, const PlacementRecord& placement,
                            double remaining_share) {
   Slot slot = placement.slot;
+  // A trace ends here, since the body was in no object just before.
+  if (slot.part.unit_count == 0) slot.set_previous_object(kNoObject);
   if (placement.delivery == Delivery::kAdopted)
     slot.part = adopt_part(step, slot.part);
   slot.part.is_overdue = false;
@@ -173,6 +181,22 @@ SlotsById clear_contents(Step& step,
   return slots;
 }
 
+// Returns the parts that an inventory of this object withdraws.
+std::set<std::pair<std::uint64_t, std::uint64_t>> collect_unlisted_ids(
+    const StateView& state) {
+  std::set<std::pair<std::uint64_t, std::uint64_t>> ids;
+  if (state.find_record<InventoryRecord>() == nullptr) return ids;
+  for (const PartId& id : list_part_ids(state)) ids.emplace(id.high, id.low);
+  const auto erase_id = [&](const PartId& id) { ids.erase({id.high, id.low}); };
+  state.visit_records<ComponentRecord>(
+      [&](auto, const auto& record) { erase_id(record.slot.part.id); });
+  state.visit_records<PlacementRecord>(
+      [&](auto, const auto& record) { erase_id(record.slot.part.id); });
+  state.visit_records<PartClaimRecord>(
+      [&](auto, const auto& record) { erase_id(record.id); });
+  return ids;
+}
+
 }  // namespace
 
 std::vector<PartId> list_part_ids(const StateView& state) {
@@ -222,22 +246,21 @@ void store_delivery(Step& step, const Message& delivery) {
   PlacementRecord& placement = step.modify_record(record);
   placement.slot.part = delivery.part;
   placement.delivery = delivery.flag ? Delivery::kAdopted : Delivery::kMoved;
-  if (delivery.part.unit_count == 0) return;
   placement.slot.packed_history = delivery.number;
   placement.slot.high_exit_marks = delivery.high_exit_marks;
 }
 
-void reserve_serial_number(Step& step, std::uint64_t serial_number) {
+bool reserve_serial_number(Step& step, std::uint64_t serial_number) {
   const PartId next_id = create_next_id(step);
   if (is_real_id(step.get_plant(),
                  PartId::generate_id(step.get_index(), serial_number)))
-    return;
+    return true;
   // A source has numbered the part that it supplies next.
   const bool has_next_part =
       step.get_core().part_count > 0 && step.get_slot(0).part.unit_count == 0;
   const std::uint64_t first_unused =
       next_id.get_serial_number() - has_next_part;
-  if (serial_number < first_unused) return;
+  if (serial_number < first_unused) return false;
   step.set_tracking_flag(kHasSerialOffset, true);
   step.upsert_record<SerialOffsetRecord>().offset +=
       serial_number + 1 - first_unused;
@@ -246,12 +269,47 @@ void reserve_serial_number(Step& step, std::uint64_t serial_number) {
     step.modify_slot(0).part.id =
         PartId::generate_id(step.get_index(), serial_number + 1);
   }
+  return true;
 }
 
 void record_carrier_loan(Step& step) {
   advance_clocks(step);
   ++step.upsert_record<LoanRecord>().count;
   update_activity_and_timer(step);
+}
+
+void report_corrections(Step& step) {
+  const StateView state = step.get_view();
+  const bool is_inventory = state.find_record<InventoryRecord>() != nullptr;
+  const auto unlisted_ids = collect_unlisted_ids(state);
+  std::int64_t gain = -std::ssize(unlisted_ids);
+  std::vector<Slot*> moved_slots;
+  bool has_placements = is_inventory;
+  state.visit_records<PlacementRecord>(
+      [&](std::uint32_t, const PlacementRecord& record) {
+        if (record.delivery == Delivery::kNone) return;
+        has_placements = true;
+        if (record.slot.get_previous_object() == kNoObject) {
+          ++gain;
+        } else {
+          moved_slots.push_back(&step.modify_record(&record).slot);
+        }
+      });
+  report_move_paths(step, moved_slots);
+  if (step.get_object().has_completion_sensor &&
+      state.get_core().part_count > 0 &&
+      state.get_slot(0).stage == Stage::kFinished) {
+    const PartId id = state.get_slot(0).part.id;
+    const auto* const claim = state.find_record_by_id<PartClaimRecord>(id);
+    const bool is_unconfirmed =
+        state.copy_record<GateRecord>(kCompletionGate).get_count_difference() >
+        0;
+    if (claim != nullptr
+            ? claim->is_removal == 0
+            : is_unconfirmed && unlisted_ids.contains({id.high, id.low}))
+      revoke_completion(step);
+  }
+  if (has_placements) report_placement(step, is_inventory, gain);
 }
 
 void place_parts(Step& step) {
@@ -262,12 +320,16 @@ void place_parts(Step& step) {
       step, [](const PlacementRecord&) { return true; });
   const auto claims = extract_records<PartClaimRecord>(
       step, [](const PartClaimRecord&) { return true; });
-  if (!replaces_contents && placements.empty() && claims.empty()) return;
+  if (!replaces_contents && placements.empty() && claims.empty())
+    return settle_gates(step);
   advance_clocks(step);
   const std::vector<PartId> former_ids = list_part_ids(step.get_view());
   for (const PartClaimRecord& claim : claims) release_claimed_part(step, claim);
   SlotsById kept_slots;
-  if (replaces_contents) kept_slots = clear_contents(step, placements);
+  if (replaces_contents) {
+    kept_slots = clear_contents(step, placements);
+    step.erase_all_records<MissingPartsRecord>();
+  }
   // As for initial parts, the jobs end evenly spread.
   const double phase = convert_to_uniform(step.draw_bits(
       Purpose::kInitialProgress, step.get_core().admitted_count + 1));
@@ -284,6 +346,7 @@ void place_parts(Step& step) {
   }
   if (list_part_ids(step.get_view()) != former_ids)
     record_discrepancy(step, Discrepancy::kManualCorrection);
+  settle_gates(step);
   schedule_flow(step);
   // Revokes the credits for the slots that are now occupied.
   if (step.get_core().part_count + step.get_core().granted_count >

@@ -18,8 +18,13 @@ bool can_list_all_parts(const StateView& state);
 // kCarrierLoan.
 void answer_claim(Step& step, const Message& claim);
 void store_delivery(Step& step, const Message& delivery);
-void reserve_serial_number(Step& step, std::uint64_t serial_number);
+// Returns whether this object has yet to give that number to a part.
+bool reserve_serial_number(Step& step, std::uint64_t serial_number);
 void record_carrier_loan(Step& step);
+
+// Tells the gates, and the objects on the ways of moved bodies, what
+// place_parts is about to do.
+void report_corrections(Step& step);
 
 // Consumes this object's InventoryRecord, PlacementRecords and
 // PartClaimRecords. No other function changes the contents, so all objects

@@ -7,6 +7,7 @@
 #include "absl/container/flat_hash_map.h"
 #include "base/cooperative_yield.h"
 #include "base/record_codec.h"
+#include "plant/flow/area_exits.h"
 #include "plant/flow/ideal_time.h"
 #include "plant/flow/transit_time.h"
 #include "plant/kpi/bottleneck.h"
@@ -62,7 +63,8 @@ ObjectCounters read_counters(const ObjectDefinition& object,
   core.accumulate_until(time);
   const auto totals = state.copy_record<TotalsRecord>();
   ObjectCounters result = {
-      .repeated_exit_count = state.copy_record<RepeatedExitRecord>().count,
+      .repeated_exit_count = state.copy_record<RepeatedExitRecord>().count +
+                             count_withdrawn_area_jobs(object, state),
       .yield = state.copy_record<YieldRecord>()};
   KpiCounters& counters = result.counters;
   counters.job_count = totals.shipped_count;

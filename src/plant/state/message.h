@@ -146,6 +146,8 @@ enum class MessageKind : std::uint8_t {
   kCommonFactors,
   // See plant/inventory/inventory_records.h.
   kInventory = 100,
+  // See AreaJobsMessage.
+  kAreaJobs,
   // See plant/orders/due_orders.h.
   kExitLogRequest = 110,
   // See plant/resources/crews.cc.

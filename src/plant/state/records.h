@@ -272,6 +272,17 @@ struct RepeatedExitRecord {
   std::int64_t count = 0;
 };
 
+// The jobs that this object's area has counted before an edit, and would count
+// again here; negative for those that it would miss. Totals only rise, so later
+// jobs make up for them. The object has the flag kHasWithdrawnJobs.
+struct AreaJobsRecord {
+  static constexpr RecordKind kKind = RecordKind{293};
+
+  std::int64_t count = 0;
+  // The jobs that had counted here when `count` last changed.
+  std::int64_t job_count = 0;
+};
+
 // See plant/flow/transit_time.h. All are totals at the last arrival.
 struct TransitTimeRecord {
   static constexpr RecordKind kKind = RecordKind::kTransitTime;
