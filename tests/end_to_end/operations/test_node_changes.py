@@ -48,6 +48,7 @@ def test_node_changes_under_load_lose_no_reading(start_cluster):
             before = {node["process_group"] for node in cluster.nodes}
             cluster.run_command("restart")
             assert before.isdisjoint(node["process_group"] for node in cluster.nodes)
+            commit_point = cluster.get_commit_point()
         finally:
             feed.send_signal(signal.SIGINT)
         report = json.load(feed.stdout)
@@ -59,8 +60,10 @@ def test_node_changes_under_load_lose_no_reading(start_cluster):
     # The feed's closes are logged as outages.
     lines = cluster.send_until_decided("GET", "/v1/readings").body.splitlines()
     assert result["reading_count"] == len(lines)
-    sent_count = sum(json.loads(x)["sequence"] < MIN_OUTAGE_SEQUENCE for x in lines)
-    assert sent_count == report["acknowledged"] > 0
+    marks = [x for x in map(json.loads, lines) if x["sequence"] >= MIN_OUTAGE_SEQUENCE]
+    assert all(x["value"] is None for x in marks)
+    assert all(parse_time(x["time"]) > commit_point for x in marks)
+    assert len(lines) - len(marks) == report["acknowledged"] > 0
     assert cluster.get_json(early, 5) == expected
 
 
