@@ -1,25 +1,31 @@
 #include "formats/batch_builder.h"
 
 #include <fmt/format.h>
+#include <re2/re2.h>
 
 #include <algorithm>
 #include <array>
 
 #include "absl/strings/ascii.h"
-#include "absl/strings/str_replace.h"
 #include "formats/series/field_names.h"
 #include "plant/definition/sensors.h"
 
 namespace twinwarp {
 namespace {
 
-// Equal for the spellings of one unit, such as "°C", "degC" and "c".
+// Equal for the spellings of one unit, such as "°C", "degC" and "Celsius".
 std::string canonicalize_unit(std::string_view unit) {
-  std::string text = absl::StrReplaceAll(
-      std::string(unit), {{"°", ""}, {"deg", ""}, {"Deg", ""}, {" ", ""}});
+  static const RE2 kDegree(R"((?i)\x{b0}|deg(rees?)?| )");
+  static const RE2 kName(
+      "celsius|fahrenheit|kelvins?|amp(?:ere)?s?|volts?|watts?|"
+      "newtons?|sec(?:ond)?s?|lit(?:er|re)s?");
+  std::string text(unit);
+  RE2::GlobalReplace(&text, kDegree, "");
   // Case tells the prefix mega from milli.
   const bool is_mega = text.starts_with('M');
   absl::AsciiStrToLower(&text);
+  if (RE2::FullMatch(text, kName)) return text.substr(0, 1);
+  if (text == "percent") return "%";
   return is_mega ? 'M' + text.substr(1) : text;
 }
 

@@ -16,9 +16,12 @@ std::optional<std::size_t> DueColumn::find_column(const CsvHeader& header) {
 
 absl::StatusOr<DueColumn> DueColumn::open_column(
     const CsvHeader& header, std::optional<std::size_t> column) {
-  for (const std::size_t other : list_matching_columns(
-           header,
-           "(.*_)?due(date|time|at|by)*(_.*)?|.*(duedate|deadline).*")) {
+  // Beside the due time, a column such as "Due Week" is no part of it.
+  const char* const pattern =
+      column ? "(.*_)?(due|deadline)"
+               "(_?(date|day|time|hour|of|at|by|on|utc|local|stamp|zone))*"
+             : "(.*_)?due(date|time|at|by)*(_.*)?|.*(duedate|deadline).*";
+  for (const std::size_t other : list_matching_columns(header, pattern)) {
     if (other == column) continue;
     // A date without the time of day in another column would mean its end.
     return create_column_error(
@@ -33,15 +36,12 @@ absl::StatusOr<DueColumn> DueColumn::open_column(
   const std::string& unit = header.units[*column];
   due.format_.zone =
       parse_time_zone(header.names[*column].ends_with("utc") ? "UTC" : unit);
-  static const RE2 kLayout(R"((?i)|local(?: time)?|(dd|mm|yy)[ymdhst:./ -]*)");
+  static const RE2 kLayout(
+      R"((?i)|local(?: time)?|iso(?:[ -]?8601)?|rfc ?3339|)"
+      R"((dd|mm|yy)[ymdhst:./ -]*)");
   std::string first_field;
-  if (!due.format_.zone && !RE2::FullMatch(unit, kLayout, &first_field)) {
-    return create_column_error(
-        header, header.row.number, *column,
-        fmt::format("\"{:.40}\" is no time zone such as UTC, UTC+01:00 or "
-                    "Europe/Berlin; correct it",
-                    unit));
-  }
+  if (!due.format_.zone && !RE2::FullMatch(unit, kLayout, &first_field))
+    due.unknown_zone_ = unit;
   first_field = normalize_name(first_field);
   if (first_field == "dd") due.format_.date_order = "dmy";
   if (first_field == "mm") due.format_.date_order = "mdy";
@@ -72,6 +72,12 @@ absl::StatusOr<std::string> DueColumn::convert_cell(
       is_date ? format_fields("%Y-%m-%dT23:59:59") : cell, format_);
   if (time.ok()) return format_time(*time);
   if (format_.zone) return time.status();
+  if (!unknown_zone_.empty()) {
+    return absl::InvalidArgumentError(fmt::format(
+        "\"{:.40}\" in the column's name is no time zone such as UTC, "
+        "UTC+01:00 or Europe/Berlin; correct it, or give each cell an offset",
+        unknown_zone_));
+  }
   return format_fields(is_date ? "%Y-%m-%d" : "%Y-%m-%dT%H:%M:%S");
 }
 

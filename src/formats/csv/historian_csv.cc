@@ -450,6 +450,7 @@ class HistorianReader {
       names.add_name(header_.row.cells[column]);
     // The column "TAG Quality" belongs to the column "TAG".
     absl::flat_hash_map<std::string_view, std::size_t> quality_columns;
+    std::map<std::size_t, std::string> subjects;
     for (const std::size_t column : columns) {
       const std::string& name = header_.row.cells[column];
       const std::optional<std::string> subject = find_column_subject(name);
@@ -457,7 +458,14 @@ class HistorianReader {
       if (!described || described == name || is_known_tag(name) ||
           !quality_columns.emplace(*described, column).second) {
         tag_columns_.push_back(column);
+      } else {
+        subjects.emplace(column, *subject);
       }
+    }
+    // One tag may have a column for each of several units.
+    for (const auto& [column, subject] : subjects) {
+      for (const std::string_view described : names.list_names(subject))
+        quality_columns.emplace(described, column);
     }
     absl::flat_hash_map<SensorIndex, std::size_t> columns_by_sensor;
     for (const std::size_t column : tag_columns_) {

@@ -877,5 +877,54 @@ TEST_F(HistorianCsvTest, NumberWithAUnitShowsTheDecimalSeparator) {
               ElementsAre("a@0=950.5", "a@1000=1200"));
 }
 
+TEST_F(HistorianCsvTest, InfluxQualityDescribesNoSiblingField) {
+  for (const auto& [good, bad] : {std::pair("speed[x]", "speed[y]"),
+                                  {"speed", "speed_value"},
+                                  {"speed_value", "speed"}}) {
+    options.tag_map = create_tag_map(fmt::format("{},a\n{},weld.b", good, bad));
+    EXPECT_THAT(parse_text(fmt::format(
+                    "_time,_value,_field,_measurement\n$0,Bad,{1}_quality,m\n"
+                    "$0,1,{0},m\n$0,Good,{0}_quality,m\n$0,2,{1},m",
+                    good, bad)),
+                ElementsAre("a@0=1", "weld.b@0=null"));
+  }
+  options.tag_map = create_tag_map("speed[x],a\n*,");
+  EXPECT_THAT(parse_text("_time,_value,_field,_measurement\n$0,1,speed[x],m\n"
+                         "$0,Bad,speed[y]_quality,m"),
+              ElementsAre("a@0=1"));
+}
+
+TEST_F(HistorianCsvTest, QualityDescribesEachUnitOfItsTagButNoIndex) {
+  options.tag_map = create_tag_map("Speed,a\n*,");
+
+  for (const std::string header :
+       {"Speed (m/s2),Other", "Speed [N/mm2],Other"}) {
+    EXPECT_THAT(parse_text("time," + header + ",Speed Quality\n$0,0,0,Bad"),
+                ElementsAre("a@0=null"));
+  }
+  options.tag_map = create_tag_map("Speed[1],a\n*,");
+  EXPECT_THAT(parse_text("time,Speed[1],Speed[2],Speed[2] Quality\n$0,0,0,Bad"),
+              ElementsAre("a@0=0"));
+  options.tag_map = create_tag_map("Speed (m/s),a\nSpeed (rpm),weld.b");
+  EXPECT_THAT(
+      parse_text("time,Speed (m/s),Speed (rpm),Speed Quality\n$0,0,0,Bad"),
+      ElementsAre("a@0=null", "weld.b@0=null"));
+}
+
+TEST_F(HistorianCsvTest, NameOfAUnitEqualsItsSymbol) {
+  const auto plant = plant::parse_plant(R"({"format": 1,
+    "objects": [{"name": "in", "type": "source", "interval": "1s",
+                 "next": ["out"]},
+                {"name": "out", "type": "sink"}],
+    "sensors": [{"name": "a", "object": "in", "kind": "analog",
+                 "unit": "\u00b0C"}]})")
+                         .value();
+  for (const std::string unit : {"Celsius", "degC", "Fahrenheit"}) {
+    const auto file = parse_plant_readings(
+        "time,a\n2027-01-07T06:00:00Z,20 " + unit, *plant, options);
+    EXPECT_EQ(file.ok(), unit != "Fahrenheit") << file.status();
+  }
+}
+
 }  // namespace
 }  // namespace twinwarp

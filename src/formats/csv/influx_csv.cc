@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <map>
 #include <set>
 
 #include "base/status.h"
@@ -41,6 +42,8 @@ class InfluxCsvReader {
   void inspect_row(const CsvRow& row) {
     if (!start_row(row) || find_cell_count_error(row)) return;
     if (is_oee_figure(field_)) oee_fields_[get_point_key(row)].insert(field_);
+    SeriesFields& fields = series_fields_[get_series_key()];
+    fields.index.add_name(*fields.names.insert(field_).first);
     if (find_quality_key(row))
       add_quality_sample(field_, row.get_cell(value_column_));
     for (const std::size_t column : quality_columns_)
@@ -134,6 +137,12 @@ class InfluxCsvReader {
     bool has_value = false;
     bool has_good_tag = false;
     bool has_quality_field = false;
+  };
+
+  struct SeriesFields {
+    std::set<std::string> names;
+    // Refers to `names`.
+    SubjectIndex index;
   };
 
   std::optional<std::string> find_cell_count_error(const CsvRow& row) const {
@@ -274,7 +283,7 @@ class InfluxCsvReader {
   }
 
   std::string get_field_key(const CsvRow& row, std::string_view field) const {
-    return get_point_key(row) + ' ' + canonicalize_subject(field);
+    return get_point_key(row) + ' ' + std::string(field);
   }
 
   // Returns the key in points_ of the point or field whose quality `row` is.
@@ -285,7 +294,10 @@ class InfluxCsvReader {
         collector_.get_resolver().is_known_series(get_name())) {
       return std::nullopt;
     }
-    return get_field_key(row, *subject);
+    const auto fields = series_fields_.find(get_series_key());
+    if (fields == series_fields_.end()) return get_field_key(row, *subject);
+    return get_field_key(
+        row, fields->second.index.find_name(*subject).value_or(*subject));
   }
 
   ReadingCollector& collector_;
@@ -298,6 +310,7 @@ class InfluxCsvReader {
   std::string field_;
   std::vector<std::size_t> quality_columns_;
   absl::flat_hash_map<std::string, Point> points_;
+  std::map<std::string, SeriesFields> series_fields_;
   // By series and name, since each series may have its own source.
   absl::flat_hash_map<std::pair<std::string, std::string>, QualityColumn>
       qualities_;

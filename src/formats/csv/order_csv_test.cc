@@ -180,5 +180,16 @@ TEST(OrderCsvTest, RefusesMoreColumnsThanASpreadsheetHas) {
   }
 }
 
+TEST(OrderCsvTest, DueTimeWithAnOffsetNeedsNoZoneAndNoOtherColumn) {
+  for (const std::string names : {"Due (CET),Note", "Due (ISO 8601),Note",
+                                  "due,Due Week", "due,Deadline Owner"}) {
+    const auto orders =
+        parse_order_csv("id,seq,model,color," + names +
+                        "\nA,1,suv,red,2099-12-24T14:00+01:00,");
+    ASSERT_TRUE(orders.ok()) << orders.status();
+    EXPECT_EQ(orders->at(0)["due"], "2099-12-24T13:00:00.000000000Z");
+  }
+}
+
 }  // namespace
 }  // namespace twinwarp

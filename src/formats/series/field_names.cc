@@ -183,14 +183,29 @@ std::optional<std::string_view> find_quality_subject(std::string_view name) {
   return name.substr(0, name.find_last_not_of(kSeparators, separator) + 1);
 }
 
-std::string canonicalize_subject(std::string_view name) {
-  if (const std::size_t open = name.find_last_of("([");
+namespace {
+
+// Returns "(rpm)" for "Speed (rpm)", and "" for an index, as in "Speed[1,2]".
+std::string_view find_unit_suffix(std::string_view name) {
+  const std::size_t open = name.find_last_of("([");
+  const bool has_unit =
       open != std::string_view::npos && open > 0 &&
       (name.ends_with(')') || name.ends_with(']')) &&
-      // An index, as in "Speed[1]", is no unit.
-      !absl::ascii_isdigit(name[name.size() - 2])) {
-    name = name.substr(0, open);
-  }
+      name.find_first_not_of("0123456789, ", open + 1) < name.size() - 1;
+  return has_unit ? name.substr(open) : "";
+}
+
+std::string canonicalize_unit_suffix(std::string_view name) {
+  const std::string_view suffix = find_unit_suffix(name);
+  return suffix.empty()
+             ? ""
+             : canonicalize_name(suffix.substr(1, suffix.size() - 2));
+}
+
+}  // namespace
+
+std::string canonicalize_subject(std::string_view name) {
+  name.remove_suffix(find_unit_suffix(name).size());
   std::string key = canonicalize_name(name);
   for (const std::string_view suffix : {"value", "wert", ".val", ".v"}) {
     if (key.size() <= suffix.size() || !key.ends_with(suffix)) continue;
@@ -201,17 +216,29 @@ std::string canonicalize_subject(std::string_view name) {
 }
 
 void SubjectIndex::add_name(std::string_view name) {
-  names_.insert(name);
-  names_by_key_.emplace(canonicalize_subject(name), name);
+  if (!names_.insert(name).second) return;
+  const std::string key = canonicalize_subject(name);
+  names_by_key_[{key, std::nullopt}].push_back(name);
+  names_by_key_[{key, canonicalize_unit_suffix(name)}].push_back(name);
+}
+
+std::span<const std::string_view> SubjectIndex::list_names(
+    std::string_view subject) const {
+  if (const auto name = names_.find(subject); name != names_.end())
+    return {&*name, 1};
+  const std::string key = canonicalize_subject(subject);
+  const std::string unit = canonicalize_unit_suffix(subject);
+  auto entry = names_by_key_.find(
+      {key, unit.empty() ? std::nullopt : std::optional(unit)});
+  if (entry == names_by_key_.end()) entry = names_by_key_.find({key, ""});
+  if (entry == names_by_key_.end()) return {};
+  return entry->second;
 }
 
 std::optional<std::string_view> SubjectIndex::find_name(
     std::string_view subject) const {
-  if (const auto name = names_.find(subject); name != names_.end())
-    return *name;
-  const auto entry = names_by_key_.find(canonicalize_subject(subject));
-  if (entry == names_by_key_.end()) return std::nullopt;
-  return entry->second;
+  const std::span<const std::string_view> names = list_names(subject);
+  return names.empty() ? std::nullopt : std::optional(names.front());
 }
 
 absl::Status check_unused_time(std::string_view name, Time time,

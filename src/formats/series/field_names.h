@@ -9,6 +9,7 @@
 #include <span>
 #include <string>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include "absl/container/flat_hash_map.h"
@@ -104,13 +105,20 @@ std::string canonicalize_subject(std::string_view name);
 class SubjectIndex {
  public:
   void add_name(std::string_view name);
-  // Prefers an equal name to one with the same result of canonicalize_subject.
+  // Returns the equal name, or else those with the same result of
+  // canonicalize_subject and no other unit. add_name invalidates the result.
+  std::span<const std::string_view> list_names(std::string_view subject) const;
+  // Returns the first of list_names.
   std::optional<std::string_view> find_name(std::string_view subject) const;
   bool is_empty() const { return names_.empty(); }
 
  private:
   absl::flat_hash_set<std::string_view> names_;
-  absl::flat_hash_map<std::string, std::string_view> names_by_key_;
+  // By the result of canonicalize_subject and the unit. Each name also has an
+  // entry with std::nullopt as the unit.
+  absl::flat_hash_map<std::pair<std::string, std::optional<std::string>>,
+                      std::vector<std::string_view>>
+      names_by_key_;
 };
 
 // Fails if the unused time field `other_name` contradicts the field `name`, and
