@@ -63,6 +63,9 @@ MessageReader::MessageReader(const BridgeOptions& options,
       sensor.set_is_dead(true);
     }
   }
+  decoder_.set_subscribed_topics([&options](const std::string& topic) {
+    return matches_any_filter(options.broker.topic_filters, topic);
+  });
   decoder_.import_state(state);
   arrivals_.import_state(state);
   for (const pb::MqttArrival& arrival : state.arrivals()) {
@@ -143,8 +146,8 @@ absl::Status MessageReader::save_state(std::optional<Time> watermark,
   if (is_snapshot) {
     state.set_options_hash(compute_options_hash(options_));
   } else if (!has_caller_changes && state.sensors().empty() &&
-             state.bindings().empty() && state.arrivals().empty() &&
-             watermark == saved_watermark_) {
+             state.bindings().empty() && state.wills().empty() &&
+             state.arrivals().empty() && watermark == saved_watermark_) {
     return absl::OkStatus();
   }
   saved_watermark_ = watermark;

@@ -193,7 +193,8 @@ void MqttSession::set_callbacks() {
         const char* const payload = static_cast<char*>(message->payload);
         ReceivedMessage received{{message->topic,
                                   {payload, payload + message->payloadlen},
-                                  static_cast<std::uint16_t>(message->mid)}};
+                                  static_cast<std::uint16_t>(message->mid),
+                                  message->retain}};
         received.is_redelivery = static_cast<MqttSession*>(self)->has_dup_flag_;
         mosquitto_property_read_varint(
             properties, MQTT_PROP_SUBSCRIPTION_IDENTIFIER,

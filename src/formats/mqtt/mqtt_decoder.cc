@@ -113,6 +113,13 @@ MqttDecoder::Result MqttDecoder::decode_will(const MqttMessage& message,
         "will=\"{:.60}\" must be online or offline", message.payload));
     return take_result();
   }
+  const bool is_change = record_will(message.topic, !*is_online);
+  // The session has queued a will with QoS 1, or else its loss has ended all
+  // sensors.
+  if (message.is_retained && (!is_change || message.packet_id != 0)) {
+    builder_.add_ignored("retained will that the bridge has applied");
+    return take_result();
+  }
   // Empty if the topic has one level.
   const std::string parent =
       message.topic.substr(0, message.topic.rfind('/') + 1);
@@ -124,6 +131,13 @@ MqttDecoder::Result MqttDecoder::decode_will(const MqttMessage& message,
     builder_.add_ignored("will that affects no sensor");
   }
   return take_result();
+}
+
+bool MqttDecoder::record_will(const std::string& topic, bool is_offline) {
+  const bool is_change = is_offline ? offline_will_topics_.insert(topic).second
+                                    : offline_will_topics_.erase(topic) > 0;
+  if (is_change) changed_will_topics_.insert(topic);
+  return is_change;
 }
 
 MqttDecoder::Result MqttDecoder::handle_reconnect(Times times,
@@ -166,12 +180,20 @@ void MqttDecoder::export_state(bool exports_all, pb::MqttState& state) {
     stored.set_scope(binding.scope);
     stored.set_tag(binding.tag);
   }
+  if (exports_all) changed_will_topics_ = offline_will_topics_;
+  for (const std::string& topic : std::exchange(changed_will_topics_, {})) {
+    pb::MqttState::Will& stored = *state.add_wills();
+    stored.set_topic(topic);
+    stored.set_is_offline(offline_will_topics_.contains(topic));
+  }
 }
 
 void MqttDecoder::import_state(const pb::MqttState& state) {
   for (const pb::MqttState::Binding& stored : state.bindings()) {
     bindings_.bind_series({stored.sensor(), stored.scope(), stored.tag()});
   }
+  for (const pb::MqttState::Will& stored : state.wills())
+    record_will(stored.topic(), stored.is_offline());
   absl::flat_hash_set<SensorIndex> imported_sensors;
   for (int index = state.sensors_size() - 1; index >= 0; --index) {
     const pb::MqttSensorState& stored = state.sensors(index);
@@ -208,8 +230,10 @@ MqttDecoder::Result MqttDecoder::expire_messages(Time deadline, Times times) {
 
 MqttDecoder::Result MqttDecoder::take_result() {
   std::ranges::copy(unreported_bindings_, std::back_inserter(new_bindings_));
+  std::vector<std::string> warnings = builder_.take_warnings();
+  std::ranges::move(sparkplug_.take_warnings(), std::back_inserter(warnings));
   return {std::exchange(builder_.get_batch(), {}), sparkplug_.take_commands(),
-          std::exchange(unreported_bindings_, {}), builder_.take_warnings()};
+          std::exchange(unreported_bindings_, {}), std::move(warnings)};
 }
 
 }  // namespace twinwarp

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <set>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "formats/batch_builder.h"
@@ -67,7 +69,8 @@ class MqttDecoder {
 
   // Decodes the will of a device that publishes JSON or text. If it says that
   // the device is offline, reports bad quality for each sensor whose topic is
-  // at or below the parent of the will's topic.
+  // at or below the parent of the will's topic. A retained will applies only if
+  // it is news: its device may have returned without retaining a message.
   Result decode_will(const MqttMessage& message, Times times);
 
   // Call this after a new connection to the broker, which has kept no message
@@ -78,6 +81,10 @@ class MqttDecoder {
   // See SparkplugDecoder. The next result has the commands.
   void request_rebirths(Time now) { sparkplug_.request_rebirths(now); }
 
+  void set_subscribed_topics(SparkplugDecoder::TopicPredicate is_subscribed) {
+    sparkplug_.set_subscribed_topics(std::move(is_subscribed));
+  }
+
   SensorTracker& get_tracker() { return tracker_; }
 
   // No death affects `sensor` until its next value.
@@ -87,8 +94,8 @@ class MqttDecoder {
   // SeriesBindings::replace_binding.
   void replace_binding(const SeriesBinding& binding);
 
-  // Appends the sensors and bindings that have changed since the last call, or
-  // all of them.
+  // Appends the sensors, bindings and wills that have changed since the last
+  // call, or all of them.
   void export_state(bool exports_all, pb::MqttState& state);
   // Continues an earlier run, whose exports are concatenated in `state`.
   void import_state(const pb::MqttState& state);
@@ -99,6 +106,8 @@ class MqttDecoder {
  private:
   void decode_json(const MqttMessage& message, Time arrival_time);
   void mark_queued_event(Reading& reading, Times times);
+  // Returns whether `is_offline` differs from the last will of `topic`.
+  bool record_will(const std::string& topic, bool is_offline);
 
   const MqttFormatOptions& options_;
   std::vector<SeriesBinding> new_bindings_;
@@ -111,6 +120,9 @@ class MqttDecoder {
   SparkplugDecoder sparkplug_;
   // For each sensor, the time of its first event after a backlog.
   absl::flat_hash_map<SensorIndex, Time> backlog_end_times_;
+  std::set<std::string> offline_will_topics_;
+  // Since the last export.
+  std::set<std::string> changed_will_topics_;
 };
 
 }  // namespace twinwarp

@@ -579,5 +579,27 @@ TEST_F(MqttJsonTest, ErrorTextIsNoUnit) {
               ElementsAre("a@2000=7.5"));
 }
 
+TEST_F(MqttJsonTest, RetainedWillAppliesOnceAlsoAfterARestart) {
+  const MqttMessage retained{"p/state", "offline", 0, /*is_retained=*/true};
+  const auto apply_will = [&](MqttDecoder& target, const MqttMessage& will) {
+    return format_batch(target.decode_will(will, kTimes).batch);
+  };
+  decode_payload("p/a", R"({"ts": 1, "value": 1})");
+  EXPECT_THAT(apply_will(decoder, retained), ElementsAre("a@50000=null"));
+  decode_payload("p/a", R"({"ts": 2, "value": 1})");
+  pb::MqttState state;
+  decoder.export_state(/*exports_all=*/false, state);
+  MqttDecoder restarted(get_test_plant(), options);
+  restarted.import_state(state);
+  restarted.take_result();
+
+  EXPECT_THAT(apply_will(restarted, retained), IsEmpty());
+  apply_will(restarted, {"p/state", "online"});
+  EXPECT_THAT(apply_will(restarted, {"p/state", "offline", 1, true}),
+              IsEmpty());
+  apply_will(restarted, {"p/state", "online"});
+  EXPECT_THAT(apply_will(restarted, retained), ElementsAre(HasSubstr("=null")));
+}
+
 }  // namespace
 }  // namespace twinwarp

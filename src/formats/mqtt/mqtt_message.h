@@ -10,6 +10,8 @@ struct MqttMessage {
   std::string payload;
   // Of a received message; 0 for QoS 0.
   std::uint16_t packet_id = 0;
+  // Whether the broker has sent it again because of a subscription.
+  bool is_retained = false;
 };
 
 // The result is the same in every process.

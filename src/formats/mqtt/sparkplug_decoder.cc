@@ -340,9 +340,10 @@ void SparkplugDecoder::apply_message(const NodeId& id, const Message& message,
   const bool is_birth = message.action == "BIRTH";
   const bool is_node_birth = is_birth && !message.device_id;
   const bool has_gap = node.count_missing_messages(message) > 0;
-  // Any metric may have changed in a gap. A constant sequence shows none.
+  node.has_skipped_message |= !message.reads_metrics;
+  // A constant sequence shows no gap.
   if (has_gap && !is_node_birth && payload.seq() != node.last_sequence)
-    end_node(node, message.earliest_time);
+    apply_gap(id, node, message.earliest_time);
   // A gap may hide a birth that gave the aliases other meanings.
   if (is_node_birth || has_gap) {
     for (auto& [device_id, device] : node.devices) device.alias_names.clear();
@@ -379,6 +380,24 @@ void SparkplugDecoder::apply_message(const NodeId& id, const Message& message,
     device.missing_sensors.clear();
   }
   if (needs_rebirth && message.reads_metrics) request_rebirth(id, node, now);
+}
+
+void SparkplugDecoder::apply_gap(const NodeId& id, EdgeNode& node, Time time) {
+  const auto is_subscribed = [&](const char* type, const char* device_level) {
+    return is_subscribed_(fmt::format("spBv1.0/{}/{}/{}{}", id.first, type,
+                                      id.second, device_level));
+  };
+  // Only a wildcard matches an empty device ID.
+  if (node.has_skipped_message ||
+      (is_subscribed("NDATA", "") && is_subscribed("DDATA", "/"))) {
+    // Any metric may have changed in a gap.
+    return end_node(node, time);
+  }
+  if (std::exchange(node.has_gap_warning, true)) return;
+  warnings_.push_back(fmt::format(
+      "a sequence gap may be a loss or another device's message, and gets no "
+      "bad quality; let the bridge subscribe to spBv1.0/{}/+/{}/#",
+      id.first, id.second));
 }
 
 void SparkplugDecoder::end_sessions(Time earliest_time, Time now) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <optional>
 #include <set>
@@ -45,6 +46,17 @@ class SparkplugDecoder {
   // Both arguments must outlive this object.
   SparkplugDecoder(BatchBuilder& builder, SensorTracker& tracker)
       : builder_(builder), tracker_(tracker) {}
+
+  // Tells whether the messages of a topic are certain to arrive, which is the
+  // default. The broker may deny the result of widen_sparkplug_filter silently.
+  using TopicPredicate = std::function<bool(const std::string& topic)>;
+  void set_subscribed_topics(TopicPredicate is_subscribed) {
+    is_subscribed_ = std::move(is_subscribed);
+  }
+
+  std::vector<std::string> take_warnings() {
+    return std::exchange(warnings_, {});
+  }
 
   // Declares that an earlier run has read `sensor` from a message on `topic`.
   void restore_sensor(const std::string& topic, SensorIndex sensor,
@@ -116,6 +128,9 @@ class SparkplugDecoder {
     // Absent before the first NBIRTH.
     std::optional<std::uint64_t> birth_sequence;
     Time next_rebirth_time = kMinTime;
+    // Whether a message has arrived only to complete the sequence.
+    bool has_skipped_message = false;
+    bool has_gap_warning = false;
   };
 
   // The group ID and the edge node ID.
@@ -125,6 +140,7 @@ class SparkplugDecoder {
   // Applies waiting messages in order, up to the first gap unless `skips_gaps`.
   void release_messages(const NodeId& id, bool skips_gaps, Time now);
   void apply_message(const NodeId& id, const Message& message, Time now);
+  void apply_gap(const NodeId& id, EdgeNode& node, Time time);
   Device& get_device(const std::string& topic);
   void end_sensor(const Device& device, SensorIndex sensor, Time time);
   void end_device(Device& device, Time time);
@@ -143,6 +159,8 @@ class SparkplugDecoder {
   // No entry is empty.
   std::map<NodeId, std::vector<Message>> waiting_messages_;
   std::vector<MqttMessage> commands_;
+  std::vector<std::string> warnings_;
+  TopicPredicate is_subscribed_ = [](const std::string&) { return true; };
 };
 
 }  // namespace twinwarp

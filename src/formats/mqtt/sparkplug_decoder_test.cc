@@ -321,5 +321,23 @@ TEST_F(SparkplugDecoderTest, NullTemplateInstanceHasNullMembers) {
               ElementsAre("weld.b@400=null"));
 }
 
+TEST_F(SparkplugDecoderTest, GapIsALossOnlyIfOtherDevicesAreVisible) {
+  decoder.set_subscribed_topics([](const std::string& topic) {
+    return topic.ends_with("/n") || topic.ends_with("/n/d");
+  });
+  const auto create_message = [](const std::string& device, int sequence) {
+    return MqttMessage{
+        "spBv1.0/g/DDATA/n/" + device,
+        parse_payload(fmt::format("seq: {}", sequence)).SerializeAsString()};
+  };
+
+  const auto result = decoder.decode_message(create_message("d", 90), times);
+  EXPECT_THAT(format_batch(result.batch), IsEmpty());
+  EXPECT_THAT(result.warnings, ElementsAre(HasSubstr("spBv1.0/g/+/n/#")));
+  decoder.skip_message(create_message("other", 91), times);
+  EXPECT_THAT(decode_payload("DDATA/n/d", "seq: 93"),
+              ElementsAre("a@150=null", "done@150=null"));
+}
+
 }  // namespace
 }  // namespace twinwarp
