@@ -39,7 +39,7 @@ The sensor has bad quality for that time, so the answer is marked as unobserved.
 ## Gaps
 
 - **Symptom.** A stop by SIGTERM, a lost subscription and an overflow counted as observed. After a lost hold, unchanged tags kept bad quality, so a stopped station completed jobs.
-- **Fix.** Each gap gets bad quality from the last complete time on. A full queue after a delay is an overflow, since a queue of one value has no bit for it, and `asyncua`'s server sets none.
+- **Fix.** Each gap gets bad quality from the last complete time on; for a stop, see [the regressions](connector_fixes_broke_other_cases.md). A full queue after a delay is an overflow, since a queue of one value has no bit for it, and `asyncua`'s server sets none.
   After a gap, or if status shows no hold after a delay, the bridge reads the tags that are not events. It stores their values once all earlier notifications have arrived.
 - **Rejected.** Storing the values after every delay, which adds readings although nothing was missed. Keeping the hold after SIGTERM, which stalls commit at each final stop.
 - **Tests.** `test_events_count_once_and_gaps_have_bad_quality`, `test_unchanged_tags_are_observed_after_a_lost_hold`. The latter also shows that SIGTERM ends the bridge while the cluster is down.

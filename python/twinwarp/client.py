@@ -232,7 +232,9 @@ class Client:
         After a node fails, it resumes on another one without a gap or a repeat.
         """
         # Without markers, a search for rare events would look like a dead node.
-        drops_markers = not follow and types is not None and "progress" not in types
+        names = None if types is None else list(types)
+        type_list = None if names is None else ",".join(names and [*names, "progress"])
+        drops_markers = not follow and names is not None and "progress" not in names
         while True:
             target = _build_target(
                 "events",
@@ -240,7 +242,7 @@ class Client:
                 to=end,
                 cursor=cursor,
                 follow="true" if follow else None,
-                types=None if types is None else ",".join([*types, "progress"]),
+                types=type_list,
                 area=area,
                 object=object_name,
             )

@@ -7,7 +7,6 @@ import logging
 import os
 import signal
 import sys
-import threading
 from functools import partial
 from pathlib import Path
 from urllib.parse import quote
@@ -136,10 +135,7 @@ def run_bridge(options: argparse.Namespace) -> None:
         signal.signal(signal.SIGTERM, signal.default_int_handler)
         with contextlib.suppress(KeyboardInterrupt):
             bridge.run_forever()
-        # A write may wait for the cluster indefinitely.
-        marking = threading.Thread(target=bridge.mark_end, daemon=True)
-        marking.start()
-        marking.join(_CLOSE_TIMEOUT_SECONDS)
+        bridge.wait_until_behind()
         client.timeout = _CLOSE_TIMEOUT_SECONDS
     print(json.dumps(bridge.get_counts()))
 

@@ -44,6 +44,8 @@ _KEEP_ALIVE_SECONDS = 2
 _SHORT_SESSION_SECONDS = 20
 # Until a new hold has reached all nodes, they mark further values as bad quality.
 _HOLD_SETTLING_SECONDS = 1
+# A source is behind once its watermark is 2 s old; this leaves a margin.
+_BEHIND_SECONDS = 2.5
 
 
 @dataclasses.dataclass
@@ -72,6 +74,10 @@ class _ValueRefresh:
     start_clock_time: float
     is_read: bool = False
     value_time: int = 0
+
+
+def _compute_key(server_start_time: Any, *settings: Any) -> str:
+    return hashlib.sha256(repr((server_start_time, settings)).encode()).hexdigest()
 
 
 class OpcUaBridge:
@@ -106,6 +112,8 @@ class OpcUaBridge:
         self._store_worker = WorkerPool(1)
         self._has_subscribed = False
         self._has_transferred = False
+        # Whether the subscription is to be replaced once it is drained.
+        self._is_subscription_outdated = False
         # The time of the oldest reading of each of _progress.unarchived_numbers that
         # this process has written.
         self._unarchived_times: dict[int, int] = {}
@@ -136,10 +144,15 @@ class OpcUaBridge:
             self._writer.set_complete_time(self._progress.complete_time)
             time.sleep(_RECONNECT_DELAY_SECONDS)
 
-    def mark_end(self) -> None:
-        """Once the hold has ended, the values that the server queues will be late."""
-        if self._progress.complete_time:
-            self._recorder.mark_all_gaps(self._progress.complete_time)
+    def wait_until_behind(self) -> None:
+        """Call this before closing the writer, since the server has further values.
+
+        The outage of a source that is behind starts at its watermark, not its close.
+        """
+        self._writer.set_complete_time(self._progress.complete_time)
+        watermark = self._progress.complete_time - self._disorder_nanoseconds
+        watermark_age = max(time.time() - watermark / 1e9, 0)
+        time.sleep(max(_BEHIND_SECONDS - watermark_age, 0))
 
     def _load_progress(self) -> None:
         self._progress_file.touch()
@@ -182,19 +195,23 @@ class OpcUaBridge:
         start_time = await client.get_node(
             ua.ObjectIds.Server_ServerStatus_StartTime
         ).read_value()
-        event_flags = list(map(self._recorder.has_event_kind, self._tags))
-        settings = (self._tags, event_flags, self._settings[:2])
-        key = hashlib.sha256(repr((start_time, settings)).encode()).hexdigest()
+        event_flags = list(map(self._recorder.needs_repeated_values, self._tags))
+        key = _compute_key(start_time, self._tags, event_flags, self._settings[:2])
         self._subscription_file.touch()
         text = self._subscription_file.read_text()
         saved_key, _, fields = text.partition(" ")
         subscription = Subscription(*json.loads(fields)) if saved_key == key else None
+        self._is_subscription_outdated = False
+        if saved_key == _compute_key(start_time, self._tags, *self._settings[:2]):
+            subscription = self._convert_old_subscription(int(fields), any(event_flags))
         if subscription is None or not await adopt_subscription(
             client.uaclient.session, subscription.subscription_id
         ):
             if saved_key:
                 self.record_problem("lost_subscriptions", "the subscription has ended")
+                self._restore_complete_time()
                 self._subscription_file.write_text("")
+            self._is_subscription_outdated = False
             subscription = await self._create_subscription(client)
             text = f"{key} {json.dumps(subscription)}"
             self._progress = _Progress(self._progress.complete_time, 1, [], True, text)
@@ -211,12 +228,50 @@ class OpcUaBridge:
         self._has_subscribed = True
         return subscription
 
+    def _convert_old_subscription(
+        self, subscription_id: int, needs_repeated_values: bool
+    ) -> Optional[Subscription]:
+        """For the file of an earlier release, which has only the ID.
+
+        That subscription reports no repeated values, and its keep-alive may be rare.
+        If either matters, it is drained, and the result is None from then on.
+        """
+        max_interval = self._settings.max_keep_alive_interval
+        # Servers raise the keep-alive count to 2.
+        interval = max(2 * self._settings.publishing_interval, max_interval)
+        self._is_subscription_outdated = needs_repeated_values or (
+            interval > max_interval
+        )
+        if self._is_subscription_outdated and self._progress.complete_time:
+            return None
+        queue_size = self._settings.compute_queue_size()
+        return Subscription(subscription_id, interval, queue_size)
+
+    def _restore_complete_time(self) -> None:
+        """Without a progress file, a gap starts at the watermark of the hold.
+
+        The cluster has logged the gap of a source that does not hold.
+        """
+        while not self._progress.complete_time:
+            try:
+                watermark = self._writer.fetch_held_time()
+            except UnavailableError as error:
+                _LOGGER.warning("waiting for the cluster: %s", error)
+                continue
+            if watermark is None:
+                return
+            # Stored values follow the watermark, and would override the bad quality.
+            margin = round(2 * self._settings.max_keep_alive_interval * 1e9)
+            self._progress.complete_time = min(
+                watermark + self._disorder_nanoseconds + margin, time.time_ns()
+            )
+
     async def _create_subscription(self, client: ServerClient) -> Subscription:
         subscription, refusals = await create_subscription(
             client,
             self._tags,
             self._settings,
-            self._recorder.has_event_kind,
+            self._recorder.needs_repeated_values,
             self.record_problem,
         )
         for tag, status in refusals.items():
@@ -247,7 +302,7 @@ class OpcUaBridge:
         # The server's time when it last had no notification left.
         drain_time = 0
         self._refresh = None
-        while True:
+        while not (self._is_subscription_outdated and self._progress.complete_time):
             backlog_seconds = time.monotonic() - self._drain_clock_time
             has_backlog = backlog_seconds * 1e9 > round_nanoseconds
             self._writer.set_complete_time(

@@ -35,6 +35,9 @@ class SubscriptionSettings(NamedTuple):
     #: The longest time between responses with which the watermark is current.
     max_keep_alive_interval: float
 
+    def compute_queue_size(self) -> int:
+        return int(RECOVERY_SECONDS / min(self.publishing_interval, 0.1))
+
 
 class Subscription(NamedTuple):
     """As the server has revised it."""
@@ -135,9 +138,7 @@ async def create_subscription(
             ua.MonitoringParameters(
                 ClientHandle=index,
                 SamplingInterval=settings.sampling_interval * 1000,
-                QueueSize=int(
-                    RECOVERY_SECONDS / min(settings.publishing_interval, 0.1)
-                ),
+                QueueSize=settings.compute_queue_size(),
                 DiscardOldest=True,
             ),
         )

@@ -60,8 +60,12 @@ class ValueRecorder:
     def has_event_kind(self, tag: Tag) -> bool:
         return self._sensors[tag.sensor]["kind"] in _EVENT_KINDS
 
+    def needs_repeated_values(self, tag: Tag) -> bool:
+        is_level = self._sensors[tag.sensor].get("mode") == "level"
+        return self.has_event_kind(tag) and not is_level
+
     def expect_initial_values(self) -> None:
-        self._initial_sensors = {x.sensor for x in self._tags if self._is_event(x)}
+        self._initial_sensors = {x.sensor for x in self._tags if self.has_event_kind(x)}
 
     def write_message(
         self,
@@ -125,7 +129,7 @@ class ValueRecorder:
         for tag in self._tags:
             value = self._current_values.pop(tag.sensor, None)
             last = self._last_readings.get(tag.sensor)
-            if value is not None and (last is None or last.time < time):
+            if self._is_repeatable(tag, value) and (last is None or last.time < time):
                 self._write_reading(tag, value, time)
 
     def _is_event(self, tag: Tag) -> bool:
@@ -133,6 +137,13 @@ class ValueRecorder:
         is_level = sensor["kind"] == "body_id" or tag.sensor in self._level_bits
         mode = sensor.get("mode", "level" if is_level else "event")
         return self.has_event_kind(tag) and mode == "event"
+
+    def _is_repeatable(self, tag: Tag, value: Value) -> bool:
+        """After bad quality, even an unchanged level verdict applies to a part."""
+        if self._sensors[tag.sensor]["kind"] == "verdict":
+            is_pass = value == 1 or str(value).lower() == "pass"
+            return is_pass and not self._is_event(tag)
+        return value is not None and not self._is_event(tag)
 
     def _write_sample(
         self, tag: Tag, sample: ua.DataValue, time: Optional[int]
@@ -142,7 +153,8 @@ class ValueRecorder:
         is_initial = tag.sensor in self._initial_sensors
         self._initial_sensors.discard(tag.sensor)
         ignored_time = self._ignored_times.pop(tag.sensor, None)
-        if value is not None and (is_initial or (time and time == ignored_time)):
+        is_old = is_initial or (time and time == ignored_time)
+        if is_old and value is not None and not self._is_repeatable(tag, value):
             self._ignored_times[tag.sensor] = time
             return None
         if value == 0 and self._sensors[tag.sensor]["kind"] == "cycle_complete":

@@ -244,8 +244,14 @@ class Writer:
 
     def fetch_is_holding(self) -> bool:
         """Returns whether the cluster lists this source as holding the commit point."""
-        sources = self._client.get_status()["sources"]
-        return any(x["name"] == self._source and x["holding"] for x in sources)
+        return self.fetch_held_time() is not None
+
+    def fetch_held_time(self) -> Optional[int]:
+        """Returns the cluster's watermark of this source, if the source holds."""
+        for source in self._client.get_status()["sources"]:
+            if source["name"] == self._source and source["holding"]:
+                return parse_time(source["watermark"])
+        return None
 
     def flush_unless_late(self) -> Optional[int]:
         """Like flush, but waits for no late reading, and raises no RefusedError.

@@ -1,6 +1,7 @@
 """Unit tests of the OPC UA bridge, which test_opcua_bridge.py runs."""
 
 import asyncio
+import dataclasses
 import tempfile
 import time
 import unittest
@@ -13,7 +14,11 @@ from asyncua import ua
 from twinwarp.model import Reading
 from twinwarp.opcua_bridge import OpcUaBridge
 from twinwarp.opcua_client import ServerClient
-from twinwarp.opcua_subscription import SubscriptionSettings, list_missing_numbers
+from twinwarp.opcua_subscription import (
+    Subscription,
+    SubscriptionSettings,
+    list_missing_numbers,
+)
 from twinwarp.opcua_tags import Tag, read_tag_map
 from twinwarp.opcua_values import ValueRecorder
 
@@ -79,6 +84,33 @@ class BridgeTest(unittest.TestCase):
             recorder = ValueRecorder(*arguments)
             recorder.restore_snapshot(snapshot)
         self.writer.write.assert_called_once_with("s", 2, 2 * SECOND, 0)
+
+    def test_level_verdict_is_repeated_only_if_it_is_a_pass(self) -> None:
+        tag = Tag("i=1", "s")
+        sensors = {"s": {"kind": "verdict", "mode": "level"}}
+        for verdict, expected_count in (("scrap", 0), (False, 0), ("Pass", 2)):
+            self.writer.write.reset_mock()
+            recorder = ValueRecorder([tag], sensors, self.writer, print)
+            message = create_result(1, 1).NotificationMessage
+            item = message.NotificationData[0].MonitoredItems[0]
+            item.Value = dataclasses.replace(item.Value, Value=ua.Variant(verdict))
+            recorder.expect_initial_values()
+            recorder.write_message(message, 0, 9, 0)
+            recorder.set_current_value(tag, item.Value)
+            recorder.write_current_values(2 * SECOND)
+            self.assertEqual(self.writer.write.call_count, expected_count)
+
+    def test_old_subscription_is_replaced_only_after_its_drain(self) -> None:
+        convert = self.bridge._convert_old_subscription
+        self.assertEqual(convert(7, True), Subscription(7, 1, 6000))
+        self.bridge._progress.complete_time = SECOND
+        self.assertEqual(convert(7, False), Subscription(7, 1, 6000))
+        self.assertIsNone(convert(7, True))
+
+    def test_gap_without_a_progress_file_follows_the_hold(self) -> None:
+        self.writer.fetch_held_time.return_value = SECOND
+        self.bridge._restore_complete_time()
+        self.assertEqual(self.bridge._progress.complete_time, 3.25 * SECOND)
 
     def test_only_a_message_that_waits_for_the_archive_is_unacknowledged(self) -> None:
         self.writer.flush_unless_late.return_value = SECOND

@@ -178,7 +178,7 @@ def create_site(start_cluster, tmp_path):
 
 
 def test_no_value_is_lost_while_each_side_is_killed(create_site):
-    site = create_site(20)
+    site = create_site(20, "counter")
     bridge = site.start_bridge()
     start = site.wait_for_delivery()
     sensors = site.cluster.get_json("/v1/objects/in")["state"]["sensors"]
@@ -202,12 +202,21 @@ def test_no_value_is_lost_while_each_side_is_killed(create_site):
     site.server.wait()
     site.start_server()
     site.check_readings(site.wait_for_delivery())
+    wait_until(lambda: site.list_values("counter", start)[-1:] == [0])
     bridge.send_signal(signal.SIGTERM)
     counts = json.loads(bridge.communicate()[0])
+    # The bridge has waited for over a second before its close.
+    stop_time = time.time_ns() - 500 * MILLISECOND
     assert counts["lost_subscriptions"] == 1 and counts["republished"] > 0
     assert not list_holding_sources(site.cluster)
     site.cluster.wait_for_commit(time.time_ns())
-    assert site.list_values("tag0", start)[-1] is None
+    # Only the cluster's outage has this sequence, which lets `restate` drop it.
+    with twinwarp.Client(site.cluster.url) as client:
+        *_, outage = client.iterate_readings(
+            start, client.get_commit_point(), sensor="counter"
+        )
+    assert (outage.value, outage.sequence) == (None, 2**32 - 1)
+    assert outage.time < stop_time
 
 
 def test_lost_acknowledgement_repeats_no_value(create_site):

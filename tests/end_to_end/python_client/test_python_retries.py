@@ -109,3 +109,6 @@ def test_search_for_events_asks_for_markers(nodes, client):
     nodes[0].export = b'{"cursor":"c","type":"progress"}\n' + END_MARKER
     assert list(client.iterate_events(types=["alarm"])) == []
     assert nodes[0].paths[-1] == "/v1/events?types=alarm%2Cprogress"
+    for types, expected in ((iter(["alarm"]), "alarm%2Cprogress"), ([], "")):
+        list(client.iterate_events(types=types))
+        assert nodes[0].paths[-1] == f"/v1/events?types={expected}"
