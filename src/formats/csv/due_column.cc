@@ -19,7 +19,7 @@ absl::StatusOr<DueColumn> DueColumn::open_column(
   // Beside the due time, a column such as "Due Week" is no part of it.
   const char* const pattern =
       column ? "(.*_)?(due|deadline)"
-               "(_?(date|day|time|hour|of|at|by|on|utc|local|stamp|zone))*"
+               "((_?(at|by|on|utc|local))*|.*(date|day|time|hour).*)"
              : "(.*_)?due(date|time|at|by)*(_.*)?|.*(duedate|deadline).*";
   for (const std::size_t other : list_matching_columns(header, pattern)) {
     if (other == column) continue;

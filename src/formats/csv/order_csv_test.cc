@@ -189,6 +189,9 @@ TEST(OrderCsvTest, DueTimeWithAnOffsetNeedsNoZoneAndNoOtherColumn) {
     ASSERT_TRUE(orders.ok()) << orders.status();
     EXPECT_EQ(orders->at(0)["due"], "2099-12-24T13:00:00.000000000Z");
   }
+  EXPECT_FALSE(parse_order_csv("id,seq,model,color,Due Date,Due Time CET\n"
+                               "A,1,suv,red,2099-12-24,14:00")
+                   .ok());
 }
 
 }  // namespace
