@@ -416,8 +416,7 @@ void CommitDriver::start_wave(std::optional<Time> bulk_split_time) {
       wave.add_holding_sources(std::move(source));
   }
   losses_.announce_losses(wave);
-  if (!wave.lost_sources().empty() ||
-      (report_ && report_->is_revocation_overdue())) {
+  if (!wave.losses().empty() || (report_ && report_->is_revocation_overdue())) {
     grants_.void_grants(wave_number_);
     wave.set_voids_grants(true);
   }

@@ -214,7 +214,7 @@ void Coordinator::close_source(const pb::CloseSourceRequest& request,
       fences_.admit_command(request.fence(), describe_command_subject(request));
   if (!status.ok()) return reply(status);
   // The reply waits until no node believes any longer that the source holds.
-  holds_.close_source(request.source(), [this, reply = std::move(reply)] {
+  holds_.close_source(request, [this, reply = std::move(reply)] {
     driver_->notify_after_broadcast([reply] { reply(pb::Empty()); });
   });
 }

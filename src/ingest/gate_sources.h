@@ -26,12 +26,26 @@ class GateSources {
   // empty for an anonymous writer.
   void record_reading(const std::string& source, const Reading& reading);
 
+  // Returns null if the source of the last reading of `sensor` is unknown.
+  const std::string* find_source(SensorIndex sensor) const {
+    const auto binding = bindings_.find(sensor);
+    return binding == bindings_.end() ? nullptr
+                                      : &binding->second.entry.source();
+  }
+
   // Whether the last reading of `sensor` is known to be from the named
   // `source`.
   bool is_bound_to(SensorIndex sensor, const std::string& source) const {
-    const auto binding = bindings_.find(sensor);
-    return !source.empty() && binding != bindings_.end() &&
-           binding->second.entry.source() == source;
+    const std::string* const bound_source = find_source(sensor);
+    return !source.empty() && bound_source != nullptr &&
+           *bound_source == source;
+  }
+
+  // Whether no reading of its sensor is known to follow `reading`.
+  bool is_newest_reading(const Reading& reading) const {
+    const auto binding = bindings_.find(reading.sensor);
+    return binding == bindings_.end() ||
+           reading.time >= binding->second.last_time;
   }
 
   // Stores the changes and sends them to the replicas. Call it before their

@@ -382,20 +382,16 @@ void PrimaryAdmission::handle_wave(const pb::Directive::Wave& wave) {
 }
 
 void PrimaryAdmission::log_outages(const pb::Directive::Wave& wave) {
-  if (wave.lost_sources().empty() || !writer_.get_status().ok()) return;
-  std::map<std::string, Time> watermarks;
-  for (int index = 0; index < wave.lost_sources_size(); ++index) {
-    watermarks[wave.lost_sources(index)] = std::min<Time>(
-        {wave.lost_watermarks(index), clock_.get_earliest_time(), time_limit_});
-  }
+  if (!writer_.get_status().ok()) return;
   ReadingSet admitted;
-  for (const Reading& outage : gate_sources_.create_outage_readings(
-           watermarks, closed_time_, replicas_)) {
+  for (const Reading& outage : outage_planner_.take_due_outages(
+           wave, closed_time_,
+           std::min(clock_.get_earliest_time(), time_limit_))) {
     // An outage is at most 1 ns after the result of set_time_limit, and the
     // revision ends after that result.
     if (has_sensor(outage)) admitted.insert(outage);
   }
-  store_readings(admitted);
+  if (!admitted.empty()) store_readings(admitted);
 }
 
 const Segment& PrimaryAdmission::get_tail(SensorIndex sensor) const {
@@ -412,20 +408,26 @@ void PrimaryAdmission::store_readings(const ReadingSet& readings) {
 void PrimaryAdmission::store_source_readings(const Request& request,
                                              const ReadingSet& readings) {
   for (const Reading& reading : readings) {
-    if (context_.model.model->is_outage_logged(reading.sensor))
-      gate_sources_.record_reading(request.source, reading);
+    if (!context_.model.model->is_outage_logged(reading.sensor)) continue;
+    outage_planner_.record_reading(reading);
+    gate_sources_.record_reading(request.source, reading);
   }
   gate_sources_.flush_changes();
   store_readings(readings);
 }
 
 bool PrimaryAdmission::is_current_after(const Request& request,
-                                        const Reading& outage) const {
+                                        Time outage_time) const {
   if (!request.resend_options.resends_late_states || request.is_outdated())
     return false;
   // The watermark of a large request has a batch of its own.
-  return request.watermark ? *request.watermark >= outage.time
-                           : view_.holders.contains(request.source);
+  if (!request.watermark) return view_.holders.contains(request.source);
+  // A hold that starts after a close has its first watermarks before it.
+  return *request.watermark >= outage_time ||
+         (*request.watermark >= clock_.get_time() - kCurrentSourceLag &&
+          request.source_version >=
+              outage_planner_.find_close_version(request.source)
+                  .value_or(view_.source_version));
 }
 
 void PrimaryAdmission::report_stored_resends(
@@ -483,7 +485,16 @@ bool PrimaryAdmission::store_resends(Request& request) {
     const Admission admission = request.admissions[index];
     SensorHistory& history = histories[reading.sensor];
     history.is_outage_over = history.last && is_outage_reading(*history.last) &&
-                             is_current_after(request, *history.last);
+                             is_current_after(request, history.last->time);
+    // The repeat of a sensor's last value also prevents an outage.
+    if (const auto time = outage_planner_.find_outage_time(reading.sensor);
+        time && history.last &&
+        history.last->get_original_time() == reading.time &&
+        admission == Admission::kDuplicate &&
+        is_current_after(request, *time)) {
+      outage_planner_.record_reading(*history.last);
+      gate_sources_.record_reading(request.source, *history.last);
+    }
     if (!resend_planner_.is_resendable(reading, admission, history) ||
         (request.resend_options.can_only_end_outage(admission) &&
          !history.is_outage_over) ||

@@ -18,6 +18,7 @@
 #include "ingest/batch.h"
 #include "ingest/gate_sources.h"
 #include "ingest/ingest.pb.h"
+#include "ingest/outage_planner.h"
 #include "ingest/resend_planner.h"
 #include "ingest/sequence_assigner.h"
 #include "ingest/timestamp_quota.h"
@@ -44,7 +45,7 @@ class PrimaryAdmission {
   void admit_readings(const pb::AdmitRequest& message,
                       Callback<pb::AdmitReply> reply);
 
-  // Admits a bad-quality reading for each gate of the wave's lost sources. No
+  // Admits a bad-quality reading for each sensor of the wave's due losses. No
   // new reading at or before its close_time is admitted for the rest of the
   // epoch.
   void handle_wave(const pb::Directive::Wave& wave);
@@ -123,8 +124,9 @@ class PrimaryAdmission {
   // Also binds the sensors of `readings` to the source of `request`.
   void store_source_readings(const Request& request,
                              const ReadingSet& readings);
-  // Whether the source of `request` vouches for its values after `outage`.
-  bool is_current_after(const Request& request, const Reading& outage) const;
+  // Whether the source of `request` vouches for its values after an outage that
+  // starts at `outage_time`.
+  bool is_current_after(const Request& request, Time outage_time) const;
   // Returns whether `request` has candidates or resends. Requires: its refusals
   // are final.
   bool store_resends(Request& request);
@@ -197,6 +199,7 @@ class PrimaryAdmission {
   GrantIssuer& grants_;
   const std::function<void(const ReadingSet&)> on_admitted_;
   ResendPlanner resend_planner_;
+  OutagePlanner outage_planner_{context_, gate_sources_, replicas_};
   AdmissionQueue queue_;
   AdmissionPacer pacer_;
   FullTimestamps full_times_{context_.memory_budget_bytes};

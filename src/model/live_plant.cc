@@ -80,6 +80,10 @@ PartitionedModel create_live_plant(const SharedDefinition& definition,
     return plant::is_parameter_sensor(reading.sensor) &&
            plant::affects_event_rate(reading);
   };
+  partitioned.get_sensor_area = [definition](SensorIndex sensor) {
+    const ObjectIndex object = plant::get_sensor_object(*definition, sensor);
+    return definition->areas[definition->objects[object].area];
+  };
   partitioned.sensor_lps.reserve(definition->sensors.size());
   for (const plant::SensorDefinition& sensor : definition->sensors) {
     partitioned.sensor_lps.push_back(partitioned.object_lps[sensor.object]);

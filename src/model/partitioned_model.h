@@ -73,6 +73,8 @@ struct PartitionedModel {
   // Whether a reading may change the rate of events. Requires that sensor_lps
   // lacks its sensor. May be empty.
   std::function<bool(const Reading&)> is_rate_change;
+  // Returns the name of the area of a sensor's object. May be empty.
+  std::function<std::string(SensorIndex)> get_sensor_area;
   // For the model versions 1 to `version`; empty unless `model` is a plant.
   std::vector<std::shared_ptr<const PlantVersion>> plant_versions;
 };

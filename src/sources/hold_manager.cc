@@ -80,15 +80,8 @@ void HoldManager::start_epoch() {
       {state.sources().begin(), state.sources().end()},
       {state.lost_sources().begin(), state.lost_sources().end()},
       proposer_.get_commit_time(), context_.get_running_time());
-  for (const pb::SourceClose& close : state.source_closes()) {
-    const Time commit_time = proposer_.get_commit_time();
-    // Without a current watermark, the source may have been behind.
-    sources_.record_loss(close.source(),
-                         close.watermarks().empty()
-                             ? std::min<Time>(commit_time, close.time())
-                             : close.time(),
-                         commit_time);
-  }
+  for (const pb::SourceClose& close : state.source_closes())
+    sources_.record_loss(close.loss(), proposer_.get_commit_time());
   if (!proposer_.get_value().has_lowest_watermark()) return;
   for (const std::string& source : state.sources()) {
     sources_.record_durable_watermark(source,
@@ -223,7 +216,7 @@ void HoldManager::order_with_closes(const pb::HoldRequest::Entry& entry) {
 bool HoldManager::is_closing(const std::string& source) const {
   return announcements_.is_announced(source) ||
          std::ranges::any_of(pending_closes_, [&source](const auto& close) {
-           return close.first == source;
+           return close.first.source() == source;
          });
 }
 
@@ -232,10 +225,10 @@ std::uint64_t HoldManager::announce_close(const std::string& source) {
   return announcements_.announce_close(source, clock_.get_time());
 }
 
-void HoldManager::close_source(const std::string& source,
+void HoldManager::close_source(const pb::CloseSourceRequest& request,
                                std::function<void()> done) {
-  announcements_.end_announcement(source);
-  pending_closes_.emplace_back(source, std::move(done));
+  announcements_.end_announcement(request.source());
+  pending_closes_.emplace_back(request, std::move(done));
   apply_pending_closes();
 }
 
@@ -247,7 +240,9 @@ void HoldManager::apply_pending_closes() {
   if (pending_closes_.empty() || now < next_close_time_) return;
   std::vector<std::string> removed_sources;
   std::vector<pb::SourceClose> records;
-  for (const auto& [source, done] : pending_closes_) {
+  const std::uint64_t source_version = proposer_.get_state().source_version();
+  for (const auto& [request, done] : pending_closes_) {
+    const std::string& source = request.source();
     pb::SourceClose& record = records.emplace_back();
     record.set_source(source);
     record.set_time(clock_.get_bounded_time());
@@ -260,18 +255,21 @@ void HoldManager::apply_pending_closes() {
     const Time watermark = sources_.get_watermark(source);
     const bool is_behind =
         watermark != kMinTime && watermark < record.time() - kCurrentSourceLag;
-    if (sources_.close_source(source, proposer_.get_state().source_version(),
-                              now)) {
-      removed_sources.push_back(source);
-    }
+    const bool is_removed = sources_.close_source(source, source_version, now);
+    if (is_removed) removed_sources.push_back(source);
+    pb::SourceLoss& loss = *record.mutable_loss();
+    loss.set_source(source);
+    loss.set_is_close(true);
+    *loss.mutable_areas() = request.areas();
+    loss.set_source_version(source_version + (is_removed ? 1 : 0));
     // A source that is not behind has sent everything before its close.
     const Time commit_time = proposer_.get_commit_time();
-    sources_.record_loss(
-        source, std::max(is_behind ? watermark : record.time(), commit_time),
-        commit_time);
+    loss.set_watermark(
+        std::max(is_behind ? watermark : record.time(), commit_time));
+    sources_.record_loss(loss, commit_time);
   }
   auto finish_closes = [closes = std::exchange(pending_closes_, {})] {
-    for (const auto& [source, done] : closes) done();
+    for (const auto& [request, done] : closes) done();
   };
   next_close_time_ =
       now + std::min(kWriteIntervalPerLp * context_.model.lp_count,
@@ -384,10 +382,12 @@ void HoldManager::write_sources(
         TWINWARP_CHECK(state.hold_versions_size() == state.sources_size());
         erase_lags_of_ended_holds(state);
         erase_owners_of_ended_holds(state);
-        // A watermark from before this time is no longer current.
-        erase_old_closes(
-            now - kDelayedRequestLifetime - context_.get_settings().max_ahead(),
-            state);
+        // A watermark from before this time is no longer current. The next
+        // coordinator also needs each close whose outage is not committed.
+        erase_old_closes(std::min(now - kDelayedRequestLifetime -
+                                      context_.get_settings().max_ahead(),
+                                  proposer_.get_commit_time()),
+                         state);
       },
       std::move(done));
 }

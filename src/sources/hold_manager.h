@@ -53,8 +53,9 @@ class HoldManager {
     for (const pb::Watermarks::Entry& report : reports.entries())
       announcements_.record_report(report);
   }
-  // Calls `done` once the register does not list `source`.
-  void close_source(const std::string& source, std::function<void()> done);
+  // Calls `done` once the register does not list the source of `request`.
+  void close_source(const pb::CloseSourceRequest& request,
+                    std::function<void()> done);
 
   // Applies deferred closes, follows a clock step that the sources confirm, and
   // ends expired holds unless `is_commit_stalled`.
@@ -83,7 +84,8 @@ class HoldManager {
   ClusterClock& clock_;
   SourceTable& sources_;
   CloseAnnouncements announcements_{context_.clock};
-  std::vector<std::pair<std::string, std::function<void()>>> pending_closes_;
+  std::vector<std::pair<pb::CloseSourceRequest, std::function<void()>>>
+      pending_closes_;
   Time epoch_start_time_ = kMinTime;
   Time next_close_time_ = kMinTime;
   Time next_lag_check_time_ = kMinTime;

@@ -16,14 +16,14 @@ class LossAnnouncer {
 
   // Requires: `wave` has its close_time.
   void announce_losses(pb::Directive::Wave& wave) {
-    const std::map<std::string, Time>& losses = sources_.get_unlogged_losses();
+    const auto& losses = sources_.get_unlogged_losses();
     std::erase_if(close_times_, [&](const auto& loss) {
       return !losses.contains(loss.first);
     });
-    for (const auto& [source, watermark] : losses) {
-      close_times_.try_emplace(source, wave.close_time());
-      wave.add_lost_sources(source);
-      wave.add_lost_watermarks(watermark);
+    for (const auto& [id, loss] : losses) {
+      if (is_loss_due(loss, wave.close_time()))
+        close_times_.try_emplace(id, wave.close_time());
+      *wave.add_losses() = loss;
     }
     for (std::string& source : sources_.take_released_sources()) {
       wave.add_released_sources(std::move(source));
@@ -40,8 +40,8 @@ class LossAnnouncer {
 
  private:
   SourceTable& sources_;
-  // Of the first wave that named each source.
-  std::map<std::string, Time> close_times_;
+  // Of the first wave in which each loss was due.
+  std::map<LossId, Time> close_times_;
 };
 
 }  // namespace twinwarp

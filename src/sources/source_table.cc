@@ -36,6 +36,13 @@ pb::SourceStatus create_source_status(const std::string& name, Time watermark,
   return status;
 }
 
+pb::SourceLoss create_expiry_loss(const pb::SourceStatus& status) {
+  pb::SourceLoss loss;
+  loss.set_source(status.name());
+  loss.set_watermark(status.watermark());
+  return loss;
+}
+
 }  // namespace
 
 void SourceTable::reset_sources(const std::vector<std::string>& holders,
@@ -62,15 +69,13 @@ void SourceTable::reset_sources(const std::vector<std::string>& holders,
   for (auto& [name, closed] : closed_sources_) closed.source_version = 0;
   lost_sources_ = std::move(lost_sources);
   for (const pb::SourceStatus& lost : lost_sources_)
-    record_loss(lost.name(), lost.watermark(), commit_time);
+    record_loss(create_expiry_loss(lost), commit_time);
   record_interruption(running_time);
 }
 
-void SourceTable::record_loss(const std::string& source, Time watermark,
-                              Time commit_time) {
-  if (watermark < commit_time || holders_.contains(source)) return;
-  Time& known = unlogged_losses_.try_emplace(source, watermark).first->second;
-  known = std::max(known, watermark);
+void SourceTable::record_loss(const pb::SourceLoss& loss, Time commit_time) {
+  if (loss.watermark() >= commit_time && !holders_.contains(loss.source()))
+    unlogged_losses_.emplace(get_loss_id(loss), loss);
 }
 
 void SourceTable::restore_hold(const std::string& source,
@@ -166,7 +171,8 @@ bool SourceTable::add_holder(const std::string& source, Time commit_time,
   erase_lost_source(source);
   non_holders_.erase(source);
   closed_sources_.erase(source);
-  unlogged_losses_.erase(source);
+  unlogged_losses_.erase(unlogged_losses_.lower_bound({source, kMinTime}),
+                         unlogged_losses_.upper_bound({source, kMaxTime}));
   return true;
 }
 
@@ -277,7 +283,8 @@ bool SourceTable::expire_holders(Time now, Time running_time) {
     lost_sources_.push_back(
         create_source_status(name, holder.watermark, false,
                              has_wrong_clock ? "wrong_clock" : "expired"));
-    unlogged_losses_[name] = holder.watermark;
+    unlogged_losses_[{name, holder.watermark}] =
+        create_expiry_loss(lost_sources_.back());
     released_sources_.push_back(name);
     has_expired = true;
     entry = erase_holder(entry);

@@ -13,6 +13,7 @@
 #include "consensus/register.pb.h"
 #include "sources/clock_step_detector.h"
 #include "sources/hold_lease.h"
+#include "sources/source_loss.h"
 #include "sources/source_report.h"
 #include "sources/watermark_assembler.h"
 
@@ -114,17 +115,15 @@ class SourceTable {
   // Whether some source's clock shows `stepped_time`, and no holder's differs.
   bool confirms_clock_step(Time stepped_time) const;
 
-  // The sources that have lost their holds or are closed, until the primaries
-  // have logged it, with the times through which they were complete.
-  const std::map<std::string, Time>& get_unlogged_losses() const {
+  // The expired holds and the closes, until the primaries have logged them or
+  // their source holds again.
+  const std::map<LossId, pb::SourceLoss>& get_unlogged_losses() const {
     return unlogged_losses_;
   }
-  // Does nothing if `source` holds, or if `watermark` is before `commit_time`,
-  // since the round that commits a later time has logged the loss.
-  void record_loss(const std::string& source, Time watermark, Time commit_time);
-  void mark_loss_logged(const std::string& source) {
-    unlogged_losses_.erase(source);
-  }
+  // Does nothing if its source holds, or if its watermark is before
+  // `commit_time`, since the round that commits a later time has logged it.
+  void record_loss(const pb::SourceLoss& loss, Time commit_time);
+  void mark_loss_logged(const LossId& id) { unlogged_losses_.erase(id); }
 
   std::vector<std::string> get_holders() const;
   // Oldest loss first.
@@ -205,7 +204,7 @@ class SourceTable {
   std::map<std::string, NonHolder> non_holders_;
   std::map<std::string, ClosedSource> closed_sources_;
   std::vector<std::string> released_sources_;
-  std::map<std::string, Time> unlogged_losses_;
+  std::map<LossId, pb::SourceLoss> unlogged_losses_;
 };
 
 }  // namespace twinwarp
