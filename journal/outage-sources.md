@@ -18,6 +18,18 @@ Only the chosen options were built.
 The archive's identity ignores both fields. Equal readings keep the maximum of each, so equal sets still have equal pages.
 A text has no unused bytes. It counts as a reading of the source that its sensor's mark names.
 
+## When a close is logged
+
+A close is dated at its `DELETE`, which is ahead of the other holders' watermarks. The first wave with a loss fixes its sensors and times on each primary,
+and the wave that closes that time stores the marks. Only the chosen option was built.
+
+| Option | Result |
+|---|---|
+| Store at once, in each wave that names the loss | The first design. The mark overrode a successor's earlier reading, and followed each later reading of a writer without a hold. |
+| Date a close at the last watermark | Rejected: a close can overtake the last watermark, so a complete feed would release gates at a time that depends on the network. |
+| Store at once, and repeat a successor's value after the mark | Rejected: an event cannot be repeated. |
+| Plan at once, and store when the time is closed | Chosen. A source that holds again before then gets no mark, like a holder that is silent within `max_hold`. |
+
 ## An incomplete buffer
 
 These two gateways forward the same bytes after an outage of 20 s: five pulses in the last 5 s.
@@ -35,3 +47,6 @@ A sampled value in the buffer decides it, since it continues during a stop. An a
 - A gap in the middle of a buffer is not detected.
 - A backup lacks the sources of sensors. After a restore, a gate's return ends the outage of its object's `fault` sensor, whichever source that had.
 - A writer without a hold that stops without `DELETE` is not missed. One that reports only changes sends nothing whether it or its station has stopped.
+- The plan is in the primary's memory. If an epoch begins before a close is committed, a writer without a hold that has sent again since gets the mark after its newest reading.
+- A node that becomes a primary before it has received the bindings misses the marks of a loss in that moment.
+- The expiry of a hold marks the sensors of every area that are bound to its name, since a token with more areas may have continued it.

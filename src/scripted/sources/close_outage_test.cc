@@ -1,0 +1,81 @@
+#include <vector>
+
+#include "scripted/source_fixture.h"
+
+namespace twinwarp::scripted {
+namespace {
+
+using ::testing::ElementsAre;
+
+constexpr bool kOutage = true;
+constexpr bool kValue = false;
+
+class CloseOutageTest : public SourceFixture {
+ protected:
+  // Sends a reading without a watermark, and lets 1 s pass.
+  void send_gate_reading(const std::string& source, Time time) {
+    const auto result =
+        write_batch(2, {.source = source, .readings = {{time, kGateSensor}}});
+    EXPECT_EQ(result.value().admissions.at(0), Admission::kAccepted);
+    get_cluster().run_for(kSecond);
+  }
+
+  // Closes "other". Returns whether each reading of the gate is an outage.
+  std::vector<bool> list_outage_flags() {
+    EXPECT_TRUE(close_source("other").ok());
+    EXPECT_TRUE(wait_for_commit(2));
+    std::vector<bool> flags;
+    for (const Reading& reading : list_readings(2, kGateSensor))
+      flags.push_back(is_outage_reading(reading));
+    return flags;
+  }
+};
+
+TEST_F(CloseOutageTest, ReadingsAfterACloseGetNoFurtherOutage) {
+  ScriptedCluster& cluster = start_cluster();
+  send_heartbeat("other");
+  cluster.run_for(kSecond);
+  send_gate_reading("gateway", cluster.get_time());
+  ASSERT_TRUE(close_source().ok());
+  cluster.run_for(kSecond);
+  for (int count = 0; count < 2; ++count)
+    send_gate_reading("gateway", cluster.get_time());
+  EXPECT_THAT(list_outage_flags(),
+              ElementsAre(kValue, kOutage, kValue, kValue));
+}
+
+TEST_F(CloseOutageTest, ASuccessorsReadingFromBeforeTheClosePreventsTheOutage) {
+  ScriptedCluster& cluster = start_cluster();
+  send_heartbeat("other");
+  cluster.run_for(kSecond);
+  const Time time = cluster.get_time();
+  send_gate_reading("gateway", time);
+  ASSERT_TRUE(close_source().ok());
+  send_gate_reading("successor", time + 1);
+  EXPECT_THAT(list_outage_flags(), ElementsAre(kValue, kValue));
+}
+
+TEST_F(CloseOutageTest, AnOlderReadingDoesNotPreventTheOutage) {
+  ScriptedCluster& cluster = start_cluster();
+  send_heartbeat("other");
+  cluster.run_for(kSecond);
+  const Time time = cluster.get_time();
+  send_gate_reading("gateway", time);
+  ASSERT_TRUE(close_source().ok());
+  send_gate_reading("successor", time - 1);
+  EXPECT_THAT(list_outage_flags(), ElementsAre(kValue, kValue, kOutage));
+}
+
+TEST_F(CloseOutageTest, ACloseThatWaitsForAnotherHolderSurvivesTheCoordinator) {
+  ScriptedCluster& cluster = start_cluster();
+  send_heartbeat("other");
+  cluster.run_for(kSecond);
+  send_gate_reading("gateway", cluster.get_time());
+  ASSERT_TRUE(close_source().ok());
+  cluster.stop_nodes({0});
+  cluster.run_for(3 * kSecond);
+  EXPECT_THAT(list_outage_flags(), ElementsAre(kValue, kOutage));
+}
+
+}  // namespace
+}  // namespace twinwarp::scripted
