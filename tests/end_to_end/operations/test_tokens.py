@@ -231,6 +231,25 @@ def test_hold_belongs_to_the_areas_of_its_token(start_cluster):
     assert close_source("ingest").status == 204
 
 
+def test_close_marks_only_the_areas_of_its_token(create_site):
+    site = create_site(1)
+    site.add_token("paint", "ingest", "--area=paint")
+    client = site.connect("admin")
+    start = time.time_ns() + 2 * 10**9
+    sensors = ("underbody.fault", "booth.fault")
+    readings = [{"sensor": x, "time": start, "value": 0} for x in sensors]
+    body = {"source": "plc", "readings": readings, "resend_late": True}
+    assert client.send_until_decided("POST", "/v1/readings", body).is_decided
+    reply = site.connect("paint").send_until_decided("DELETE", "/v1/sources/plc")
+    assert reply.status == 204
+
+    def list_marked_sensors():
+        lines = client.get_body("/v1/readings").splitlines()
+        return [x["sensor"] for x in map(json.loads, lines) if x["value"] is None]
+
+    assert wait_until(list_marked_sensors) == ["booth.fault"]
+
+
 def test_concurrent_revocations_leave_an_admin_token(create_site):
     site = create_site(5)
     name = "admin"
