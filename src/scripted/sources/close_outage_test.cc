@@ -77,5 +77,23 @@ TEST_F(CloseOutageTest, ACloseThatWaitsForAnotherHolderSurvivesTheCoordinator) {
   EXPECT_THAT(list_outage_flags(), ElementsAre(kValue, kOutage));
 }
 
+TEST_F(CloseOutageTest, ANewHoldEndsTheOutageWithAWatermarkBeforeIt) {
+  ScriptedCluster& cluster = start_cluster({.lps_per_node = 2});
+  const Time time = cluster.get_time();
+  IngestBatch batch{.source = "gateway",
+                    .watermark = time,
+                    .readings = {{time, kFaultSensor}},
+                    .resend_options = {.resends_late_states = true}};
+  ASSERT_TRUE(write_batch(2, batch).ok());
+  cluster.run_for(100 * kMillisecond);
+  ASSERT_TRUE(close_source().ok());
+  ASSERT_TRUE(wait_for_commit(2));
+  ASSERT_TRUE(is_outage_reading(list_readings(2, kFaultSensor).back()));
+  // A repeat of the request from before the close starts no hold.
+  EXPECT_THAT(write_batch(2, batch).value().resends, ::testing::IsEmpty());
+  batch.watermark = time + 1;
+  EXPECT_EQ(write_batch(2, batch).value().resends.size(), 1);
+}
+
 }  // namespace
 }  // namespace twinwarp::scripted
