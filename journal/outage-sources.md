@@ -49,4 +49,5 @@ A sampled value in the buffer decides it, since it continues during a stop. An a
 - A writer without a hold that stops without `DELETE` is not missed. One that reports only changes sends nothing whether it or its station has stopped.
 - The plan is in the primary's memory. If an epoch begins before a close is committed, a writer without a hold that has sent again since gets the mark after its newest reading.
 - A node that becomes a primary before it has received the bindings misses the marks of a loss in that moment.
+- Any expired hold, but no close, marks a sensor whose source an earlier release has not recorded.
 - The expiry of a hold marks the sensors of every area that are bound to its name, since a token with more areas may have continued it.

@@ -11,5 +11,5 @@
 | An area token closed the source of another area, which had no hold | Only holds have owners | The loss carries the token's areas, and marks only their sensors. |
 | Any source was closed while a sensor's source was unknown | Each loss marked such a sensor | Only an expired hold does. |
 
-- **Tests.** `CloseOutageTest` and `test_close_marks_only_the_areas_of_its_token`.
-- **Cost.** Commit uses waves instead of grants until it passes the time of a close. Not measured.
+- **Tests.** `CloseOutageTest`, `HoldTest.ACloseMarksNoSensorWhoseSourceIsUnknown` and `test_close_marks_only_the_areas_of_its_token`.
+- **Cost.** Commit uses waves instead of grants until it passes the time of a close. Not measured. After an upgrade, a close leaves an unbound sensor observed, as earlier releases did.

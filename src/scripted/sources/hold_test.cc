@@ -38,9 +38,9 @@ class HoldTest : public SourceFixture {
                                  is_outage_reading);
   }
 
-  // Restarts all nodes without the binding of kFaultSensor, closes a source,
-  // and returns the number of that sensor's outages.
-  std::ptrdiff_t count_outages_without_binding(bool upgrades) {
+  // Restarts all nodes without the binding of kFaultSensor, closes a source or
+  // lets its hold expire, and returns the number of that sensor's outages.
+  std::ptrdiff_t count_outages_without_binding(bool upgrades, bool closes) {
     ClusterOptions options{.lps_per_node = 2};
     options.settings.set_segment_duration(kSecond);
     ScriptedCluster& cluster = start_cluster(options);
@@ -52,7 +52,10 @@ class HoldTest : public SourceFixture {
     if (upgrades) cluster.upgrade_model();
     cluster.start_nodes(cluster.list_nodes());
     EXPECT_TRUE(wait_for_commit(2));
-    EXPECT_TRUE(close_source().ok());
+    send_heartbeat();
+    if (closes) {
+      EXPECT_TRUE(close_source().ok());
+    }
     EXPECT_TRUE(wait_for_commit(2, kSecond));
     return std::ranges::count_if(list_readings(2, kFaultSensor),
                                  is_outage_reading);
@@ -60,11 +63,18 @@ class HoldTest : public SourceFixture {
 };
 
 TEST_F(HoldTest, ASensorWhoseBindingHasNotArrivedGetsNoOutage) {
-  EXPECT_EQ(count_outages_without_binding(/*upgrades=*/false), 0);
+  EXPECT_EQ(count_outages_without_binding(/*upgrades=*/false, /*closes=*/false),
+            0);
 }
 
-TEST_F(HoldTest, ASensorThatAnEarlierReleaseHasNotBoundGetsEachOutage) {
-  EXPECT_EQ(count_outages_without_binding(/*upgrades=*/true), 1);
+TEST_F(HoldTest, ASensorThatAnEarlierReleaseHasNotBoundGetsEachExpiry) {
+  EXPECT_EQ(count_outages_without_binding(/*upgrades=*/true, /*closes=*/false),
+            1);
+}
+
+TEST_F(HoldTest, ACloseMarksNoSensorWhoseSourceIsUnknown) {
+  EXPECT_EQ(count_outages_without_binding(/*upgrades=*/true, /*closes=*/true),
+            0);
 }
 
 TEST_F(HoldTest, ACloseIsLoggedAsAnOutageAlsoIfTheCoordinatorThenFails) {

@@ -22,7 +22,6 @@ from support.stored_cluster import (
     KILLED_CLUSTER_4,
     KILLED_CLUSTER_5,
     SECOND,
-    SOURCE,
     open_cluster,
     read_answer,
     run_what_if,
@@ -141,14 +140,15 @@ def test_observed_time_begins_at_the_switch(upgraded):
     assert after["observed_share"] == 2 * across["observed_share"] > 0
 
 
-def test_close_marks_sensors_that_have_not_reported_since_the_switch(tmp_path):
+def test_expiry_marks_sensors_that_have_not_reported_since_the_switch(tmp_path):
     """Format 4 has stored the sources of gates, but of no other sensors."""
     with open_cluster(KILLED_CLUSTER_4, tmp_path) as (cluster, record):
         start_nodes(cluster)
         watermark = record["commit_point"] + 4 * SECOND
         write_readings(cluster, [], watermark)
         cluster.wait_for_commit(watermark)
-        cluster.send_until_decided("DELETE", f"/v1/sources/{SOURCE}")
+        change = {"max_hold": "1s"}
+        assert cluster.send_until_decided("PATCH", "/v1/settings", change).status == 200
         end_time = watermark + SECOND
         cluster.wait_for_commit(end_time)
 
