@@ -44,18 +44,13 @@ void clear_removed_sensors(Step& step) {
   };
   step.erase_records<ActiveSensorRecord>(is_removed);
   step.erase_records<OccupancyRecord>(is_removed);
-  const auto* const counter =
-      step.get_view().find_record<GateRecord>(kCompletionGate);
-  if (counter != nullptr && is_removed(counter->sensor)) {
-    step.erase_all_records<FormerCountRecord>();
-    step.erase_all_records<CounterSpeedRecord>();
-  }
   // After bad quality, the record has count=0 and names no sensor.
   const auto* const level = step.get_view().find_record<LevelRecord>();
   if (level != nullptr && (!has_kind(SensorKind::kCount) ||
                            (level->count > 0 && is_removed(level->sensor)) ||
                            step.get_object().type < ObjectType::kBuffer)) {
     step.erase_record(level);
+    step.erase_all_records<LevelBiasRecord>();
     step.erase_all_records<MissingPartsRecord>();
   }
   if (!has_kind(SensorKind::kVerdict)) step.erase_all_records<VerdictRecord>();

@@ -215,11 +215,15 @@ struct Section {
   bool follows_source_reader = false;
   // Whether gates count all parts both before and after the object.
   bool is_between_gates = false;
+  // Whether every path from the object to a sink passes a gate.
+  bool precedes_gates = false;
   // Whether a count sensor can withdraw a surplus from it.
   bool has_level_sensor = false;
   // Whether it starts empty, and no sampled repair or missing component delays
   // its parts. A part that arrives too early then comes from an unknown queue.
   bool can_reveal_queue = true;
+  // Whether an inspection without a verdict sensor can scrap parts on the way.
+  bool has_unreported_scrap = false;
   // Whether gates have counted every part that arrives.
   bool is_counted = true;
   // Whether every path from the object to a sink passes a reader.
@@ -232,6 +236,10 @@ struct Section {
   std::uint16_t split_output = 0;
   ObjectIndex split = kNoObject;
 
+  // Of a counter: how many of the bodies that it has counted the model may keep
+  // before it. They need slots without a count sensor there, and really are in
+  // the slots up to the next readers.
+  std::int64_t max_skipped_count = 0;
   // Of a counter: the object before the first station of its line, unless the
   // supply is unlimited.
   ObjectIndex supplier = kNoObject;

@@ -56,6 +56,19 @@ TEST(ConfoundersTest, CycleTimeIsLearnedOnceANeighborIsFaster) {
   EXPECT_EQ(find_estimate(live.run_until(time), "weld", "cycle_time"), "1m6s");
 }
 
+// The real queue is full, and the store before the slowest station is not.
+TEST(ConfoundersTest, PaceOfACountedNeighborThatIsNotTheSlowestIsNoCycleTime) {
+  TestPlant live(format_series(
+      {create_station("weld", 46 * kSecond), create_buffer("queue", 400),
+       create_station("check", 54 * kSecond), create_buffer("store", 400),
+       create_station("mark", 57 * kSecond)},
+      {create_sensor("weld", "counter"), create_sensor("check", "counter")}));
+  for (const char* sensor : {"weld.counter", "check.counter"})
+    add_counter_samples(live, sensor, {54 * kSecond, 54 * kSecond}, kShift);
+  EXPECT_EQ(find_estimate(live.run_until(kShift), "weld", "cycle_time"),
+            nullptr);
+}
+
 // The real conveyor holds 12 parts instead of 14, so the twin's never fills.
 TEST(ConfoundersTest, LineBehindWhichTheQueueIsAtItsPeakMayBeBlocked) {
   TestPlant live(format_series(

@@ -330,8 +330,10 @@ LineNeighbors describe_line_neighbors(const Step& step, const LineModel& model,
       const ObjectDefinition& object = objects[entry.object];
       double& interval = entry.is_counted ? neighbors.counted_interval
                                           : neighbors.max_interval;
-      interval = std::max(interval,
-                          compute_neighbor_interval(step, entry, uses_changes));
+      const double own_interval =
+          compute_neighbor_interval(step, entry, uses_changes);
+      interval = std::max(interval, own_interval);
+      if (entry.is_counted) neighbors.counted_intervals.push_back(own_interval);
       neighbors.has_sampled_rejects |=
           is_upstream && entry.slot_count <= kMaxCoupledSlotCount &&
           samples_rejects(step.get_plant(), object);

@@ -45,6 +45,9 @@ double compute_variant_factor(const ObjectDefinition& object,
 struct LineNeighbors {
   // The interval between counts that the slowest counted one would set.
   double counted_interval = 0;
+  // Those of all counted ones. Until the queue at the slowest one has grown or
+  // drained, a nearer one sets the pace.
+  std::vector<double> counted_intervals;
   // The twin only samples the others, so it cannot tell when they starve or
   // block the line. This is the longest mean interval that they can cause.
   double max_interval = 0;

@@ -320,10 +320,12 @@ std::optional<double> count_own_stops(const Step& step, const LineRecord& line,
 // may be a counted one, because the twin's queues can be off by a few parts.
 bool has_neighbor_pace(double observed, double modeled,
                        const LineNeighbors& neighbors) {
+  const auto is_observed_pace = [&](double interval) {
+    return interval > 1.1 * modeled && std::abs(observed / interval - 1) < 0.03;
+  };
   return (observed > modeled &&
           observed <= kPaceTolerance * neighbors.max_interval) ||
-         (neighbors.counted_interval > 1.1 * modeled &&
-          std::abs(observed / neighbors.counted_interval - 1) < 0.03);
+         std::ranges::any_of(neighbors.counted_intervals, is_observed_pace);
 }
 
 double get_longest_interval(const LineNeighbors& neighbors) {
@@ -348,6 +350,7 @@ LineNeighbors account_for_neighbor_changes(const Step& step,
         kPaceTolerance * neighbors.*field * line.window.job_count)
       line.window = {};
     neighbors.*field = declared.*field;
+    neighbors.counted_intervals = declared.counted_intervals;
   }
   // The variant mix alone causes smaller differences.
   if (get_longest_interval(neighbors) <

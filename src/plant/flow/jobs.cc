@@ -212,7 +212,8 @@ void end_job(AnyStep auto& step, Verdict verdict) {
     add_variant_ideal_time(step);
   }
   if (verdict != Verdict::kPass && step.has_type(ObjectType::kInspection)) {
-    const Verdict reported = take_reported_verdict(step);
+    const Verdict reported =
+        verdict == Verdict::kRework ? verdict : take_reported_verdict(step);
     set_verdict(step,
                 reported != Verdict::kNone ? reported : draw_verdict(step));
     await_verdict(step);
@@ -346,6 +347,8 @@ bool finish_first_job(AnyStep auto& step) {
 void force_job_end(Step& step, Verdict verdict) {
   const ObjectDefinition& object = step.get_object();
   const Stage stage = step.get_slot(0).stage;
+  if (verdict == Verdict::kRework && step.get_slot(0).verdict != verdict)
+    consume_rework_report(step);
   if (stage != Stage::kFinished) {
     if (stage == Stage::kWaiting && object.type == ObjectType::kAssembly) {
       use_components(step);

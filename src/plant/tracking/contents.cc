@@ -64,16 +64,30 @@ void forward_level_probe(Step& step, ObjectIndex sender, Message probe) {
   const ObjectDefinitions& objects = step.get_plant().objects;
   const ObjectIndex neighbor =
       find_main_neighbor(objects, objects[sender], probe.flag);
-  if (neighbor != kNoObject && probe.link-- > 0)
+  if (probe.link-- == 0) return;
+  if (neighbor != kNoObject) {
     step.send_message(neighbor, 0, probe);
+  } else if (probe.flag && objects[sender].type == ObjectType::kSource) {
+    // What a source without a gate supplies is a guess, so it has no debt.
+    probe.flag = false;
+    forward_level_probe(step, probe.number, probe);
+  }
 }
 
-// Corrects the content by LevelRecord::difference if the gates agree. Without
-// gates on both sides, the model's flow would undo that.
+// Corrects the content by LevelRecord::difference if the gates agree.
 void request_level_correction(Step& step) {
-  if (!step.get_object().section.is_between_gates) return;
-  step.upsert_record<LevelRecord>().admitted_count =
-      step.get_core().admitted_count;
+  const Core core = step.get_core();
+  auto& level = step.upsert_record<LevelRecord>();
+  level.admitted_count = core.admitted_count;
+  if (!step.get_object().section.precedes_gates) {
+    // The outflow is a guess: a surplus has left, and for a deficit
+    // is_below_reported_level holds the parts.
+    const std::int64_t count =
+        std::int64_t{core.part_count} + std::exchange(level.difference, 0);
+    if (count < core.part_count)
+      step.upsert_record<MissingPartsRecord>().count = std::max(count, 0L);
+    return;
+  }
   forward_level_probe(step, step.get_index(),
                       {.kind = MessageKind::kLevelProbe,
                        .flag = true,
@@ -254,7 +268,7 @@ bool is_counter_ahead_of_ids(const Step& step) {
          (object.section.is_counted || is_guessed_lane) &&
          object.section.precedes_readers && !object.has_body_id_sensor &&
          gate.get_count_difference() < 0 &&
-         gate.written_off_count > -object.section.capacity &&
+         gate.written_off_count > -object.section.max_skipped_count &&
          step.get_view().get_core().part_count > 0 &&
          is_real_id(step.get_plant(), step.get_slot(0).part.id);
 }

@@ -410,5 +410,17 @@ TEST(ContentsTest, WronglySampledReworkLosesNoJob) {
   EXPECT_NEAR(twin.run_until(18 * kHour).get_totals().shipped, 1000, 10);
 }
 
+// The last station takes 50 s instead of 66 s, so the store is empty.
+TEST(ContentsTest, LevelBehindTheLastGatePushesItsSurplusOn) {
+  TestPlant twin(format_series(
+      {create_station("weld", kMinute), create_buffer("store", 40),
+       create_station("mark", 66 * kSecond)},
+      {create_sensor("weld", "counter"), create_sensor("store", "count")}));
+  add_counter_samples(twin, "weld.counter", {kMinute, kMinute}, kShift);
+  twin.add_reading(1, "store.count", 0);
+  EXPECT_LE(twin.run_until(kShift).count_held("store"), 5);
+  EXPECT_NEAR(twin.get_totals().shipped, 480, 7);
+}
+
 }  // namespace
 }  // namespace twinwarp::plant

@@ -202,6 +202,12 @@ bool is_awaiting_verdict(const Step& step) {
          step.get_time();
 }
 
+void consume_rework_report(Step& step) {
+  const auto* const record = step.get_view().find_record<VerdictRecord>();
+  if (record != nullptr && record->rework_count > 0)
+    --step.modify_record(record).rework_count;
+}
+
 Verdict take_reported_verdict(Step& step) {
   const auto* const record = step.get_view().find_record<VerdictRecord>();
   if (record == nullptr) return Verdict::kNone;

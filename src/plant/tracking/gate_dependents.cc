@@ -289,9 +289,25 @@ void add_rework_exit(PlantDefinition& plant, ObjectIndex reader) {
   }
 }
 
+// Returns the slots from behind `gate` up to the next readers.
+std::int64_t count_slots_to_readers(const ObjectDefinitions& objects,
+                                    ObjectIndex gate) {
+  std::int64_t count = 0;
+  std::size_t link_count = 0;
+  const auto is_followed = [&](const ObjectDefinition&, const Link& link) {
+    return !objects[link.peer].has_body_id_sensor &&
+           ++link_count <= kMaxSectionSize;
+  };
+  for (const ObjectIndex index : collect_reachable_objects(
+           objects, {gate}, &ObjectDefinition::outputs, is_followed)) {
+    if (index != gate) count += objects[index].parameters.capacity;
+  }
+  return count;
+}
+
 Section measure_section(const PlantDefinition& plant, ObjectIndex end) {
   const ObjectDefinitions& objects = plant.objects;
-  Section section = {.is_between_gates = precedes_gates(objects, end, false),
+  Section section = {.precedes_gates = precedes_gates(objects, end, false),
                      .precedes_readers = precedes_gates(objects, end, true)};
   bool has_split = false;
   // Each object with the travel time from its entry to `end`.
@@ -311,6 +327,9 @@ Section measure_section(const PlantDefinition& plant, ObjectIndex end) {
                    kMaxTravelTime);
       section.travel_time = std::max(section.travel_time, travel_time);
       has_split |= object.outputs.size() > 1;
+      section.has_unreported_scrap |=
+          object.parameters.scrap_rate > 0 &&
+          !has_sensor_kind(plant, object, SensorKind::kVerdict);
       section.follows_counter |= object.has_completion_sensor;
       if (object.type == ObjectType::kSource) {
         section.follows_source_reader |= has_gate(object);
@@ -320,13 +339,20 @@ Section measure_section(const PlantDefinition& plant, ObjectIndex end) {
         section.can_reveal_queue &= object.initial_part_count == 0 &&
                                     !object.has_rework_output &&
                                     object.type != ObjectType::kAssembly;
-        section.has_level_sensor |=
-            has_sensor_kind(plant, object, SensorKind::kCount);
+        if (has_sensor_kind(plant, object, SensorKind::kCount)) {
+          section.has_level_sensor = true;
+        } else {
+          section.max_skipped_count += object.parameters.capacity;
+        }
         queue.emplace_back(link.peer, travel_time);
       }
     }
   }
-  section.is_between_gates &= section.is_counted;
+  if (objects[end].has_completion_sensor && section.precedes_readers) {
+    section.max_skipped_count = std::min(section.max_skipped_count,
+                                         count_slots_to_readers(objects, end));
+  }
+  section.is_between_gates = section.precedes_gates && section.is_counted;
   section.is_counted &= !has_split;
   section.follows_source_reader &= !has_split;
   return section;

@@ -426,6 +426,45 @@ void erase_sightings(Step& step) {
   step.erase_all_records<OvertakenRecord>();
 }
 
+// Erases what is relative to the counts of one sensor.
+void erase_gate_history(Step& step, GateKind kind) {
+  const auto has_kind = [&](std::uint32_t key, const auto&) {
+    return key == kind;
+  };
+  step.erase_records<ReportRateRecord>(has_kind);
+  step.erase_records<OutageRecord>(has_kind);
+  if (kind == kCompletionGate) {
+    step.erase_all_records<FormerCountRecord>();
+    step.erase_all_records<CounterSpeedRecord>();
+    step.erase_all_records<CounterLagRecord>();
+    step.erase_all_records<CounterPaceRecord>();
+    return;
+  }
+  // Without a counter, the record with its key has the reader's counts too.
+  if (!step.get_object().has_completion_sensor)
+    step.erase_all_records<OutageRecord>();
+  step.erase_all_records<SequenceRecord>();
+  step.erase_all_records<MissedReadRecord>();
+  step.erase_all_records<SightedIdRecord>();
+  step.erase_all_records<SinkOutputRecord>();
+  step.erase_all_records<SightingLagRecord>();
+  step.erase_all_records<UnreadJobRecord>();
+}
+
+void create_gate(Step& step, GateKind kind) {
+  // Model version 5 kept some records of a removed gate.
+  erase_gate_history(step, kind);
+  const std::size_t passage_count =
+      kind == kReaderGate ? step.get_view().count_records<PassageRecord>() : 0;
+  step.append_record(
+      GateRecord{.passed_count = static_cast<std::int64_t>(passage_count),
+                 .increase_time = step.get_time(),
+                 .status = GateStatus::kBadQuality},
+      kind);
+  begin_sink_output(step, passage_count);
+  if (kind == kCompletionGate) revoke_reference_counts(step);
+}
+
 }  // namespace
 
 bool is_gated_source(const Step& step) {
@@ -479,17 +518,8 @@ void apply_gate_reading(Step& step, const SensorDefinition& sensor,
                         const Reading& reading) {
   const GateKind kind = get_gate_kind(sensor);
   step.set_tracking_flag(kIsTracked, true);
-  if (step.get_view().find_record<GateRecord>(kind) == nullptr) {
-    const std::size_t passage_count =
-        kind == kReaderGate ? step.get_view().count_records<PassageRecord>()
-                            : 0;
-    step.append_record(
-        GateRecord{.passed_count = static_cast<std::int64_t>(passage_count),
-                   .increase_time = step.get_time(),
-                   .status = GateStatus::kBadQuality},
-        kind);
-    begin_sink_output(step, passage_count);
-  }
+  if (step.get_view().find_record<GateRecord>(kind) == nullptr)
+    create_gate(step, kind);
   modify_gate(step, kind).sensor = reading.sensor;
   if (reading.value.get_type() == Value::Type::kBadQuality) {
     return set_gate_status(step, kind, GateStatus::kBadQuality);
@@ -581,6 +611,7 @@ void discard_earlier_passages(Step& step, PartId id) {
 }
 
 void confirm_passage(Step& step, PartId id) {
+  measure_sighting_lag(step, id);
   step.erase_record(step.get_view().find_record_by_id<PassageRecord>(id));
   step.erase_record(step.get_view().find_record<SightingRecord>());
   if (step.get_object().type == ObjectType::kSource &&
@@ -712,14 +743,8 @@ void erase_removed_gates(Step& step) {
     const auto* const gate = step.get_view().find_record<GateRecord>(kind);
     if (gate == nullptr || step.find_sensor(gate->sensor) != nullptr) continue;
     step.erase_record(gate);
-    if (kind == kReaderGate) {
-      erase_sightings(step);
-      step.erase_all_records<SinkOutputRecord>();
-      step.erase_all_records<UnreadJobRecord>();
-    } else {
-      step.erase_all_records<CounterLagRecord>();
-      step.erase_all_records<CounterPaceRecord>();
-    }
+    if (kind == kReaderGate) erase_sightings(step);
+    erase_gate_history(step, kind);
     apply_gate_status(step, kind);
   }
 }
@@ -749,6 +774,7 @@ void end_tracking(Step& step) {
   erase_split_records(step);
   step.erase_all_records<RecallRecord>();
   step.erase_all_records<SinkOutputRecord>();
+  step.erase_all_records<SightingLagRecord>();
   step.erase_all_records<UnreadJobRecord>();
   step.erase_all_records<CounterPaceRecord>();
   step.erase_all_records<OutageRecord>();

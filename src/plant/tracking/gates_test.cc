@@ -86,6 +86,8 @@ TEST(GateTest, CounterSurvivesWrapsResetsAndCorruptValues) {
       {{254, 0}, {255, 1}, {255, 1}, {0, 2}, {2, 4}, {0, 4}, {1, 5}});
   expect_job_counts({}, {{32766, 0}, {32767, 1}, {-32768, 2}, {-32766, 4}});
   expect_job_counts({}, {{65535, 0}, {1, 2}});
+  expect_job_counts({}, {{254, 0}, {255, 1}, {0, 2}, {1, 3}});
+  expect_job_counts({}, {{65535, 0}, {0, 1}});
   expect_job_counts({}, {{5000, 0}, {0, 0}, {9001, 0}, {9002, 1}, {9001, 1}});
 }
 

@@ -52,10 +52,10 @@ std::int64_t count_sightings(const Step& step) {
 }
 
 // Returns the inspection whose rework alone changes the order of the bodies
-// before this reader, or kNoObject.
-ObjectIndex find_rework_exit(const Step& step) {
-  if (step.get_object().is_in_side_branch) return kNoObject;
-  for (const GateDependent& dependent : step.get_object().gate_dependents) {
+// before `reader`, or kNoObject.
+ObjectIndex find_rework_exit(const ObjectDefinition& reader) {
+  if (reader.is_in_side_branch) return kNoObject;
+  for (const GateDependent& dependent : reader.gate_dependents) {
     if (dependent.output != kNoIndex) return dependent.object;
   }
   return kNoObject;
@@ -97,15 +97,65 @@ void limit_overtaken_records(Step& step) {
   }
 }
 
-// Returns the next reader in the main flow, or kNoObject.
-ObjectIndex find_next_reader(const Step& step) {
+// Returns the next reader in the main flow, or kNoObject. With
+// `needs_inspection`, it is the first behind the next rework link.
+ObjectIndex find_next_reader(const Step& step, bool needs_inspection = false) {
   const ObjectDefinitions& objects = step.get_plant().objects;
   ObjectIndex index = step.get_index();
   for (std::size_t length = 0; length < kMaxSectionLength; ++length) {
+    needs_inspection &= !objects[index].has_rework_output;
     index = find_main_neighbor(objects, objects[index], false);
-    if (index == kNoObject || objects[index].has_body_id_sensor) return index;
+    if (index == kNoObject ||
+        (objects[index].has_body_id_sensor && !needs_inspection))
+      return index;
   }
   return kNoObject;
+}
+
+// Returns the modeled seconds from the entry of `start` to that of `end`.
+double sum_process_times(const ObjectDefinitions& objects, ObjectIndex start,
+                         ObjectIndex end) {
+  double seconds = 0;
+  for (std::size_t length = 0; length < kMaxSectionLength; ++length) {
+    const ObjectDefinition& object = objects[start];
+    if (start == end || object.outputs.empty()) break;
+    seconds += static_cast<double>(object.parameters.process_time.mean +
+                                   object.outputs[0].delay) /
+               kSecond;
+    start = object.outputs[0].peer;
+  }
+  return seconds;
+}
+
+// Whether a failed body returns here before `reader` has detected its failure
+// and then sighted the ID of the part that went to repair for it. Each takes
+// the time from the inspection to `reader`, and queues may add as much.
+bool is_repair_short(const Step& step, ObjectIndex reader) {
+  const ObjectDefinitions& objects = step.get_plant().objects;
+  const ObjectIndex inspection = find_rework_exit(objects[reader]);
+  return inspection != kNoObject &&
+         sum_process_times(objects, objects[inspection].outputs.back().peer,
+                           step.get_index()) <
+             3 * sum_process_times(objects, inspection, reader);
+}
+
+// If the sighted body has returned from a short repair while the model had let
+// it pass the inspection, `id` now has that position. Others overtake that ID,
+// although its own body has not failed.
+void report_returned_body(Step& step, PartId id) {
+  const StateView state = step.get_view();
+  const std::uint32_t part_count = state.get_core().part_count;
+  const ObjectIndex holder = state.copy_record<SightingRecord>().holder;
+  if (part_count == 0 || !state.get_slot(part_count - 1).part.is_reworked ||
+      holder == kNoObject ||
+      step.get_plant().objects[holder].is_in_side_branch ||
+      is_upstream_object(step, holder))
+    return;
+  const ObjectIndex reader = find_next_reader(step, /*needs_inspection=*/true);
+  if (reader == kNoObject || !is_repair_short(step, reader)) return;
+  step.send_message(
+      reader, 0,
+      {.kind = MessageKind::kUnreadBody, .flag = true, .part = {.id = id}});
 }
 
 // Whether the order is fixed, and `excluded` is not on the way to this reader.
@@ -176,6 +226,16 @@ bool is_order_fixed(const Step& step) {
   return is_serial_section(step, kNoObject);
 }
 
+bool is_repair_reader(const Step& step) {
+  const ObjectDefinition& object = step.get_object();
+  const auto is_regular_link = [&](const GateDependent& dependent) {
+    return dependent.output <
+           step.get_plant().objects[dependent.object].count_regular_outputs();
+  };
+  return object.is_in_side_branch &&
+         std::ranges::none_of(object.gate_dependents, is_regular_link);
+}
+
 bool is_order_restored(const Step& step) {
   const StateView state = step.get_view();
   const auto* const sequence = state.find_record<SequenceRecord>();
@@ -188,7 +248,7 @@ bool is_order_restored(const Step& step) {
 
 bool has_passed_early(const Step& step, ObjectIndex holder) {
   if (!step.get_object().is_main_flow_reader)
-    return has_taken_other_branch(step, holder);
+    return !is_repair_reader(step) && has_taken_other_branch(step, holder);
   // A counter here would count the returning body twice.
   if (step.get_object().has_completion_sensor ||
       !is_serial_section(step, holder)) {
@@ -217,11 +277,12 @@ void record_overtaking(Step& step, PartId id, bool is_withdrawn) {
     return;
   }
 
+  report_returned_body(step, id);
   // An unknown ID says nothing about the bodies that its part has overtaken.
   if (step.get_view().copy_record<SequenceRecord>().absent_id_count > 0 &&
       is_order_fixed(step))
     return;
-  const ObjectIndex inspection = find_rework_exit(step);
+  const ObjectIndex inspection = find_rework_exit(step.get_object());
   if (inspection != kNoObject) {
     const bool has_left = !is_on_main_path(
         step, step.get_view().copy_record<SightingRecord>().holder);
@@ -263,11 +324,12 @@ void count_missed_read(Step& step, PartId id) {
                       {.kind = MessageKind::kUnreadBody, .part = {.id = id}});
 }
 
-void expect_unread_body(Step& step, PartId id) {
-  if (find_rework_exit(step) == kNoObject) return;
-  erase_overtaken_record(step, id);
+void expect_unread_body(Step& step, const Message& message) {
+  if (find_rework_exit(step.get_object()) == kNoObject) return;
+  erase_overtaken_record(step, message.part.id);
+  const std::int64_t age = message.flag ? 0 : kMinAgeWithReworkExit;
   step.append_record(
-      OvertakenRecord{id, count_sightings(step) - kMinAgeWithReworkExit});
+      OvertakenRecord{message.part.id, count_sightings(step) - age});
   limit_overtaken_records(step);
 }
 

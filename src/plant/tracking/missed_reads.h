@@ -14,6 +14,9 @@ bool is_upstream_object(const Step& step, ObjectIndex start);
 // Whether all bodies come here from the previous reader, and in its order.
 bool is_order_fixed(const Step& step);
 
+// Whether bodies come to this reader only by an inspection's rework link.
+bool is_repair_reader(const Step& step);
+
 // Whether the last sighted ID was known, and has overtaken no part without one.
 bool is_order_restored(const Step& step);
 
@@ -35,9 +38,10 @@ void count_possible_duplicate(Step& step);
 // This reader has let the overtaken body `id` pass unread. While that happens
 // more often than possible duplicates explain, it withdraws no duplicate.
 void count_missed_read(Step& step, PartId id);
-// Handles kUnreadBody. If this reader does not sight `id` either, it has lost
-// that read before, and the body was not in repair.
-void expect_unread_body(Step& step, PartId id);
+// Handles kUnreadBody. If this reader does not sight the ID either, it has lost
+// that read before, and the body was not in repair. With `flag`, a body that
+// was in repair has left the ID at its own position.
+void expect_unread_body(Step& step, const Message& message);
 
 // Called when a sighting of `id` has been matched; see SightedIdRecord.
 void record_sighted_id(Step& step, PartId id);

@@ -299,8 +299,10 @@ void set_unread_count(Step& step, std::int64_t count,
 
 void apply_reference_count(Step& step, const ReferenceMessage& message) {
   const GateRecord gate = get_reader(step);
-  if (!message.is_continuous) modify_outage(step).has_offset = false;
-  if (find_closed_gate(step.get_view(), kReaderGate) == nullptr) return;
+  if (!message.is_continuous) discard_reference_offset(step);
+  if (message.is_revocation ||
+      find_closed_gate(step.get_view(), kReaderGate) == nullptr)
+    return;
   const OutageRecord previous = get_outage(step);
   const std::int64_t slack = step.get_object().section.reference_slack;
   const std::int64_t estimate =
@@ -351,6 +353,19 @@ void send_reference_counts(Step& step, bool is_continuous) {
                                    .reader = dependent.object,
                                    .count = gate.sensor_count});
   }
+}
+
+void revoke_reference_counts(Step& step) {
+  for (const GateDependent& dependent : step.get_object().gate_dependents) {
+    if (!dependent.is_reader) continue;
+    step.send_message(
+        dependent.object, 0,
+        ReferenceMessage{.is_revocation = true, .reader = dependent.object});
+  }
+}
+
+void discard_reference_offset(Step& step) {
+  if (get_outage(step).has_offset) modify_outage(step).has_offset = false;
 }
 
 void handle_reference_count(Step& step, ReferenceMessage message) {

@@ -17,7 +17,9 @@ struct ReferenceMessage {
   MessageKind kind = MessageKind::kReferenceCount;
   // Whether `count` can be compared with that of the previous message.
   bool is_continuous = false;
-  std::uint16_t reserved = 0;
+  // If true, the message has no `count`, and the previous ones are void.
+  bool is_revocation = false;
+  std::uint8_t reserved = 0;
   ObjectIndex reader = 0;
   // The bodies that have passed the reader, plus a constant.
   std::int64_t count = 0;
@@ -32,7 +34,11 @@ inline bool is_unread_id(const PartId& id) {
 Links list_main_inputs(const Step& step);
 
 void send_reference_counts(Step& step, bool is_continuous);
+// Called when this counter's GateRecord::sensor_count starts from 0.
+void revoke_reference_counts(Step& step);
 void handle_reference_count(Step& step, ReferenceMessage message);
+// The next reference count is not comparable with the previous ones.
+void discard_reference_offset(Step& step);
 
 // Called when this object's reader is released, and after its next reading.
 // `is_unchanged` is whether its register still has the same ID.

@@ -120,6 +120,18 @@ bool is_in_sequence(Step& step) {
   return record != nullptr && record->absent_id_count <= kMaxMisreadCount;
 }
 
+// Whether this reader of a repair branch has sighted a body that the model has
+// let pass the inspection. Another part takes the rework link in its place, so
+// that the failure counts once and the number of parts stays the same.
+bool needs_reworked_part(Step& step) {
+  const auto sighting = step.get_view().copy_record<SightingRecord>();
+  return is_repair_reader(step) &&
+         (sighting.stage == SightingStage::kKnown ||
+          sighting.stage == SightingStage::kLocated ||
+          sighting.stage == SightingStage::kScrapped ||
+          sighting.stage == SightingStage::kRecalled);
+}
+
 // Whether a part enters here if no modeled one can plausibly have arrived.
 bool can_enter_part(Step& step, bool is_for_sighting) {
   if (!is_for_sighting) {
@@ -127,7 +139,7 @@ bool can_enter_part(Step& step, bool is_for_sighting) {
            may_hide_initial_queue(step);
   }
   const auto sighting = step.get_view().copy_record<SightingRecord>();
-  return has_reserved_id(sighting.stage) ||
+  return (has_reserved_id(sighting.stage) && !needs_reworked_part(step)) ||
          (sighting.id == kFailedReadId &&
           is_content_undetermined(step, kReaderGate));
 }
@@ -197,7 +209,8 @@ void mark_adoptable(Step& step) {
 void handle_failed_pull(Step& step) {
   const bool is_for_sighting = modify_attempt(step).is_for_sighting;
   if (is_for_sighting ? !has_sighting(step) : count_backlog(step) == 0) return;
-  if (can_enter_part(step, is_for_sighting)) {
+  if (can_enter_part(step, is_for_sighting) ||
+      (is_for_sighting && has_reserved_id(modify_sighting(step).stage))) {
     if (is_for_sighting) return mark_adoptable(step);
     step.upsert_record<MissingPartsRecord>().count = 1;
     report_adoption(step);
@@ -259,7 +272,7 @@ bool may_have_bypassed_reader(Step& step) {
   const auto sighting = step.get_view().copy_record<SightingRecord>();
   return (!step.get_object().is_main_flow_reader ||
           step.get_object().has_rework_output) &&
-         sighting.stage == SightingStage::kKnown &&
+         !is_repair_reader(step) && sighting.stage == SightingStage::kKnown &&
          sighting.holder != kNoObject;
 }
 
@@ -313,8 +326,10 @@ void escalate_pull(Step& step, const SearchResult& result) {
     return;
   }
   if (result.next_level == Level::kPartCount) {
-    if (is_for_sighting) return handle_failed_search(step, result.kind);
+    if (is_for_sighting && !needs_reworked_part(step))
+      return handle_failed_search(step, result.kind);
     if (!is_backlog_overdue(step)) return schedule_retry(step);
+    if (is_for_sighting) return handle_failed_search(step, result.kind);
   }
   if (result.next_level == Level::kGate && is_for_sighting &&
       may_have_bypassed_reader(step)) {
@@ -406,6 +421,7 @@ bool run_search(Step& step, SearchKind kind, bool is_for_sighting,
         can_enter_part(step, is_for_sighting) &&
         !(is_for_sighting &&
           (modify_sighting(step).stage == SightingStage::kMisread ||
+           modify_sighting(step).stage == SightingStage::kScrapped ||
            is_recovering(step, kReaderGate)));
     argument = std::bit_cast<SearchArgument>(PullLimit{
         get_max_skipped_time(step), is_limited || can_move_surplus(step),
@@ -615,6 +631,7 @@ bool serve_source_sighting(Step& step, SightingRecord sighting) {
 // If not, the next part is the one that has left.
 bool is_additional_part(Step& step, SightingStage stage) {
   const StateView state = step.get_view();
+  if (needs_reworked_part(step)) return false;
   if (stage == SightingStage::kScrapped) {
     return find_closed_gate(state, kCompletionGate) != nullptr &&
            step.get_object().is_unavoidable_reader;
@@ -670,8 +687,9 @@ bool match_sighting(Step& step, const SightingRecord& sighting) {
       discard_passage(step, id);
       count_missed_read(step, id);
       // Where bodies can overtake, the counts of gates are better evidence.
+      const Section& section = step.get_object().section;
       if (is_order_fixed(step) ||
-          step.get_object().section.supply_capacity == 0)
+          (section.supply_capacity == 0 && !section.has_unreported_scrap))
         count_unread_job(step, id);
       return true;
     }
@@ -839,7 +857,7 @@ void handle_tracking_message(Step& step, const Event& event,
     case MessageKind::kSaturationProbe:
       return handle_saturation_probe(step, event);
     case MessageKind::kUnreadBody:
-      return expect_unread_body(step, message.part.id);
+      return expect_unread_body(step, message);
     case MessageKind::kReaderVacancy:
       return update_reader_vacancy(step, event.sender,
                                    event.payload.decode<VacancyMessage>());

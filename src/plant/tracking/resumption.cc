@@ -11,6 +11,7 @@
 #include "plant/state/held_parts.h"
 #include "plant/tracking/directory.h"
 #include "plant/tracking/gates.h"
+#include "plant/tracking/outages.h"
 #include "plant/tracking/splits.h"
 
 namespace twinwarp::plant {
@@ -90,6 +91,10 @@ void revise_tracking(Step& step, const ObjectDefinition& former) {
   clear_removed_sensors(step);
   if (step.is_live()) schedule_gate_timeouts(step);
   erase_split_records(step);
+  const Section& section = step.get_object().section;
+  if (section.reference_counter != former.section.reference_counter ||
+      section.reference_slack != former.section.reference_slack)
+    discard_reference_offset(step);
   erase_outdated_neighbors(step);
   erase_former_lines(step);
   // An added counter has yet to learn of the changes.

@@ -42,9 +42,10 @@ std::optional<double> compute_wrap_increase(const SensorDefinition& sensor,
     return std::fmod(range - std::fmod(fall, range), range);
   }
   // The integer types of a PLC, signed or not. A fall to 0 is more often the
-  // reset of a shift counter.
+  // reset of a shift counter, unless it is from the type's largest value.
   for (const double range : {0x1p8, 0x1p16, 0x1p32}) {
-    if (value != 0 && previous < range && fall > range / 2 && fall < range)
+    if ((value != 0 || previous == range - 1) && previous < range &&
+        fall > range / 2 && fall < range)
       return range - fall;
   }
   return std::nullopt;

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "plant/tracking/contents.h"
+#include "plant/tracking/directory.h"
 #include "plant/tracking/gates.h"
 #include "plant/tracking/outages.h"
 #include "plant/tracking/tracking_hooks.h"
@@ -41,6 +42,13 @@ bool is_reader_reliable(const Step& step, const GateRecord& gate) {
                                       active_time / (gate.sensor_count - 1);
 }
 
+// Returns the shipped parts that the reader usually sights this late.
+std::int64_t count_expected_sightings(const StateView& state) {
+  return static_cast<std::int64_t>(
+      std::min(state.count_records<PassageRecord>(),
+               state.copy_record<SightingLagRecord>().passage_count));
+}
+
 }  // namespace
 
 void report_sink_supply(Step& step, std::int64_t count) {
@@ -64,6 +72,16 @@ void begin_sink_output(Step& step, std::size_t passage_count) {
                              static_cast<std::int64_t>(passage_count);
   step.append_record(SinkOutputRecord{
       .job_count = count, .supplied_count = count, .is_active = 1});
+}
+
+void measure_sighting_lag(Step& step, PartId id) {
+  const StateView state = step.get_view();
+  if (!step.has_type(ObjectType::kSink) || holds_part(state, id) ||
+      state.find_record_by_id<PassageRecord>(id)->was_forced == 0)
+    return;
+  const std::uint64_t pending_count = state.count_records<PassageRecord>();
+  std::uint64_t& count = step.upsert_record<SightingLagRecord>().passage_count;
+  count = std::max(count, pending_count);
 }
 
 void count_unread_job(Step& step, PartId id) {
@@ -121,11 +139,20 @@ void settle_sink_output(Step& step) {
                              return passage.was_forced == 0;
                            }) == nullptr;
   }
-  // A sighting that waits for its part counts if the model has shipped one
-  // more.
-  const std::int64_t total_count = std::clamp(
-      modeled_count - output.correction_count, output.job_count,
-      output.job_count + (output.is_active != 0 ? waiting_count : 0));
+  std::int64_t min_count = output.job_count;
+  std::int64_t max_count = output.job_count;
+  if (output.is_active != 0) {
+    // Sightings that wait for their parts count if the model has shipped as
+    // many more. The part of the oldest is about to arrive.
+    min_count += std::clamp<std::int64_t>(
+        modeled_count - output.correction_count - output.job_count, 0,
+        std::max<std::int64_t>(waiting_count - 1, 0));
+    max_count += std::max(waiting_count, count_expected_sightings(state));
+  }
+  // Totals only rise, so undoing a correction would add a body to `entered`
+  // and one to `withdrawn`.
+  const std::int64_t total_count =
+      std::clamp(modeled_count, min_count, max_count);
   output.correction_count += total_count - modeled_count;
   step.upsert_record<SinkOutputRecord>() = output;
   if (total_count != modeled_count)

@@ -14,6 +14,8 @@ void add_sink_supply(Step& step, std::int64_t count);
 // Called at a reader's first reading, after `passage_count` parts. Unless that
 // many would have released its gate, they count as unsighted.
 void begin_sink_output(Step& step, std::size_t passage_count);
+// Called before a sighting confirms the passage of `id`.
+void measure_sighting_lag(Step& step, PartId id);
 // The ID sequence suggests that the body `id` has passed this reader unread.
 void count_unread_job(Step& step, PartId id);
 // This reader has sighted `id`, which so has not passed it before.

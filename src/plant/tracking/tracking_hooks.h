@@ -64,6 +64,9 @@ bool is_below_reported_level(const Step& step);
 // tolerance.
 void await_verdict(Step& step);
 bool is_awaiting_verdict(const Step& step);
+// Called when evidence sends a part to repair that has no such verdict yet.
+// A pending report of a failure then sends no other part.
+void consume_rework_report(Step& step);
 // Returns the outcome of the inspection that is ending, or Verdict::kNone if no
 // sensor reports verdicts.
 Verdict take_reported_verdict(Step& step);

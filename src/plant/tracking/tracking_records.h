@@ -173,6 +173,14 @@ struct SinkOutputRecord {
   std::uint64_t is_active = 0;
 };
 
+// On that sink, once it has sighted a body after its shipment.
+struct SightingLagRecord {
+  static constexpr RecordKind kKind = RecordKind::kSightingLag;
+
+  // The most passages that were pending at such a sighting.
+  std::uint64_t passage_count = 0;
+};
+
 // On that sink: one of the latest bodies that count as jobs without a sighting.
 struct UnreadJobRecord {
   static constexpr RecordKind kKind = RecordKind::kUnreadJob;
