@@ -16,6 +16,8 @@
   That covers stoppages of the live twin, which the request does not show.
 - **Rejected.** Comparing all objects that are down at the end: sampled failures differ in nearly every pair of a large plant. Dating overtime at its first effect for
   both rules: overtime of a whole plant would be extended although its contents are equal.
+- **Found by the review.** "Set back" first meant the plant file's value. After a live change, a return to the live value settled at -205 jobs for a true -10, and a lasting
+  return to the file's value never settled. Each run now reports a digest of its changed parameters, which the pair compares. A query of the live values would cost each what-if one of the whole plant.
 - **Also.** A change with `watch` and `stop_for` counted as no change, so a study reported -199 jobs as the best gain. `watch` now needs a change of its own.
-- **Tests.** `test_what_if_unfinished_effects.py`.
+- **Tests.** `test_what_if_unfinished_effects.py`, and `test_return_to_*` in `test_what_if_settling.py`.
 - **Left.** With `precision`, each repetition is judged with its own number of replications, so the extension can differ from that of a fixed number.

@@ -18,6 +18,9 @@
 - **Found by the fix's test.** The directory remembers departures for 7 days, up to 256 for each object, and took the last cycle's body for that of the new order.
   So a plant of over about 40 objects built no order of its next cycle, even at a usual limit. All earlier tests had two or three objects. A departure
   no longer completes an order whose ID the previous cycle had.
+- **Found by the review.** One rush order at 9,999 made a wrap permanent, so that now takes over 100 values. One stated correction turned the 409 off, since the check used the stated
+  modulus as its range. A correction of a body in the plant got 409, since distances counted from the highest planned order. The last cycle's departure hid the new body from a
+  source's reader and from `watch`, so a new order now erases it. A repetition of an earlier cycle overwrote the due time.
 - **Tests.** `RepetitionCheckTest`, `ReusedJobNumberTest`, `AnyModulusTest` and `test_ambiguous_job_numbers_need_their_cycle`.
 - **Rejected.** Deciding in the model: it sees one order at a time, and half of all new orders have the former variant. A declared modulus: it does not tell (a) from (b).
   A flag "new": a retry would build the orders again. Dropping orders whose attributes are all equal: a leveled schedule repeats its pattern in each cycle.

@@ -40,7 +40,7 @@ bool ChangeEffects::add_changes(const plant::PlantDefinition& plant,
                                 const std::vector<Reading>& changes) {
   std::map<ObjectIndex, Parameters> changed_parameters;
   std::map<SensorIndex, Time> first_times;
-  // A value lasts unless a later one restores that of the plant file.
+  // Only the runs tell whether a second value restores that of the live twin.
   std::set<SensorIndex> lasting_sensors;
   // By crew, if a single member does the repairs.
   std::map<ObjectIndex, Time> repair_end_times;
@@ -82,8 +82,7 @@ bool ChangeEffects::add_changes(const plant::PlantDefinition& plant,
       changed_parameters[index] = *next;
       longest_times[index] =
           std::max(longest_times[index], next->process_time.mean);
-      if (is_temporary && *next == object.parameters)
-        lasting_sensors.erase(change.sensor);
+      if (is_temporary) lasting_sensors.erase(change.sensor);
       if ((next->calendar != former.calendar ||
            next->overtime != former.overtime) &&
           schedule_changes

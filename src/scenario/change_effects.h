@@ -11,7 +11,7 @@ namespace twinwarp {
 // kMinTime without such a change.
 struct ChangeEffects {
   // Adds the changes of one alternative, which are sorted by time. Returns
-  // whether all of them end: stops, repairs, and values that are set back.
+  // whether all of them may end: stops, repairs, and parameters set twice.
   bool add_changes(const plant::PlantDefinition& plant,
                    const std::vector<Reading>& changes);
 

@@ -153,6 +153,8 @@ void apply_parameter_reading(Step& step, const Reading& reading) {
   if (!change.ok()) return;
   if (auto* const order = std::get_if<OrderChange>(&*change)) {
     order->sequence = reading.sequence;
+  } else if (auto* const due = std::get_if<DueChange>(&*change)) {
+    due->sequence = reading.sequence;
   }
   if (parameter == Parameter::kCycleTime &&
       step.get_view().find_record<EstimatedRecord>() != nullptr) {

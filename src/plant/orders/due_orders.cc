@@ -134,6 +134,11 @@ std::optional<Time> find_provisional_departure(
 
 void apply_due_change(Step& step, const DueChange& change) {
   if (!has_orders(step.get_view()) || step.get_object().is_feeder) return;
+  // A repetition of an earlier cycle is not about the order in the table.
+  if (const auto order = OrderTable(step).find_order(change.id);
+      order && change.has_stated_cycle &&
+      order->cycle_index > change.sequence / kStatedCycleStride)
+    return;
   OrderTable(step).set_due_time(change.id, change.due_time);
   if (change.due_time == 0) repeat_due_removal(step, change.id);
   if (!step.is_live()) request_exit_logs(step);

@@ -9,6 +9,7 @@
 #include "absl/strings/match.h"
 #include "absl/strings/numbers.h"
 #include "absl/strings/str_split.h"
+#include "absl/strings/strip.h"
 #include "base/status.h"
 #include "plant/definition/clock_time.h"
 #include "plant/definition/field_error.h"
@@ -155,7 +156,7 @@ class OrderConverter {
       TWINWARP_ASSIGN_OR_RETURN(const std::uint32_t seconds,
                                 parse_due_seconds(*calendar_, due));
       due_values_[{source, logged_sequence}] =
-          fmt::format("{} {:x}", id, seconds);
+          fmt::format("{} {:x}{}", id, seconds, has_cycles_ == true ? "S" : "");
     }
     const auto [entry, is_unique] = values_.try_emplace(
         {source, logged_sequence},
@@ -310,8 +311,10 @@ absl::StatusOr<DueChange> parse_due_value(std::string_view text) {
       absl::StrSplit(convert_to_absl(text), absl::MaxSplits(' ', 1));
   const std::optional<PartId> id = PartId::parse_text(words.first);
   std::uint32_t seconds = 0;
-  if (id && absl::SimpleHexAtoi(words.second, &seconds))
-    return DueChange{*id, seconds * kSecond};
+  absl::string_view digits = words.second;
+  const bool has_stated_cycle = absl::ConsumeSuffix(&digits, "S");
+  if (id && absl::SimpleHexAtoi(digits, &seconds))
+    return DueChange{*id, seconds * kSecond, has_stated_cycle};
   return absl::InvalidArgumentError(
       "must be an order ID, followed by its due time in hexadecimal seconds");
 }

@@ -69,6 +69,10 @@ struct DueChange {
   PartId id;
   // 0 removes it.
   Time due_time = 0;
+  // As in RequestExtent.
+  bool has_stated_cycle = false;
+  // Of its reading.
+  std::uint32_t sequence = 0;
 };
 
 absl::StatusOr<DueChange> parse_due_value(std::string_view text);

@@ -200,8 +200,11 @@ void answer_order_query(Step& step, ObjectIndex source, Message message) {
     message.link = kOrderAttributes;
     // A forecast has the locations from the time of its fork.
     if (step.is_live()) step.send_message(entry->location, 0, message);
-  } else if (departure == nullptr || !completes_order(*departure) ||
-             message.number != 0) {
+  } else if (departure == nullptr || !completes_order(*departure)) {
+    return;
+  } else if (message.number != 0) {
+    // From now on the ID names the body of this order, also for the readers.
+    if (message.flag && step.is_live()) step.erase_record(departure);
     return;
   }
   message.link = kOrderFound;

@@ -80,16 +80,17 @@ std::optional<Order> find_ended_order(Step& step, const OrderChange& change) {
 }
 
 // Removes the repetitions from which the request's `sequences` lead to the
-// source's highest without a gap of half their range, as a whole plan's do.
+// source's `next_order`, or else its highest sequence, without a gap of half
+// their range, as a whole plan's do.
 void select_distant_repetitions(const OrderHistoryRecord& history,
+                                const std::optional<Order>& next_order,
                                 std::vector<std::uint32_t> sequences,
                                 std::vector<Repetition>& repetitions) {
-  const std::uint32_t range = history.get_modulus() != 0
-                                  ? history.get_modulus()
-                                  : history.max_received_sequence;
-  const std::uint32_t max_gap = std::max(range / 2, kMaxSequenceStep);
+  const std::uint32_t max_gap =
+      std::max(history.max_received_sequence / 2, kMaxSequenceStep);
   std::ranges::sort(sequences, std::greater());
   std::uint32_t lowest = history.max_sequence;
+  if (next_order) lowest = std::min(lowest, next_order->sequence);
   for (const std::uint32_t sequence : sequences) {
     if (sequence < lowest && lowest - sequence <= max_gap) lowest = sequence;
   }
@@ -121,9 +122,12 @@ RepetitionVerdict check_repetitions(const PlantModel& model, ObjectIndex source,
   std::vector<Repetition> rebuilt;
   std::vector<Repetition> ignored;
   std::vector<std::uint32_t> sequences;
+  std::optional<Order> next_order;
   for (const OrderChange& change : changes) {
     context.begin_event({.time = time, .receiver = source}, copy, 0);
     Step step(model, context);
+    if (&change == changes.data())
+      next_order = OrderTable(step).find_first_planned_order();
     const std::optional<Order> ended = find_ended_order(step, change);
     apply_order_change(step, change);
     const std::optional<Order> order = OrderTable(step).find_order(change.id);
@@ -146,7 +150,8 @@ RepetitionVerdict check_repetitions(const PlantModel& model, ObjectIndex source,
     return report_doubt(RepetitionVerdict::kLooksRepeated, rebuilt);
   const auto history =
       StateView(copy.get_bytes()).copy_record<OrderHistoryRecord>();
-  select_distant_repetitions(history, std::move(sequences), ignored);
+  select_distant_repetitions(history, next_order, std::move(sequences),
+                             ignored);
   const Evidence evidence = weigh_attributes(ignored);
   if (evidence == Evidence::kNew ||
       (evidence == Evidence::kNone && !ignored.empty() &&

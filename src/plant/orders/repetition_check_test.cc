@@ -3,6 +3,7 @@
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
+#include "plant/inventory/placement.h"
 #include "plant/orders/orders.h"
 #include "plant/testing/test_plant.h"
 
@@ -136,6 +137,74 @@ TEST_F(RepetitionCheckTest, SequenceKeepsWrappingAfterANearbyHigherValue) {
   ASSERT_EQ(build_cycle(1000, 0), 1000);
   ASSERT_EQ(build_jobs(create_jobs(10050, 10051, 0)), 1);
   EXPECT_EQ(build_jobs(create_jobs(1000, 2000, 0)), 1000);
+}
+
+TEST_F(RepetitionCheckTest, WrapAfterAStatedCorrectionNeedsItsCycle) {
+  ASSERT_EQ(build_cycle(10000, 1), 10000);
+  ASSERT_EQ(build_jobs(create_jobs(400, 401, 2, 0)), 0);
+  EXPECT_EQ(check_jobs(create_jobs(0, 500, 2)).doubt, Doubt::kLooksNew);
+}
+
+TEST_F(RepetitionCheckTest, CorrectionNearThePlannedOrdersNeedsNoCycle) {
+  plant_.add_changes(
+      nlohmann::json{{"orders", create_jobs(1, 1001, 1)}}.dump());
+  plant_.run_until(time_ += 100 * kSecond);
+  const RepetitionVerdict verdict = check_jobs(create_jobs(1, 51, 2));
+  EXPECT_EQ(verdict.doubt, Doubt::kNone);
+  EXPECT_EQ(verdict.repeated_count, 50);
+}
+
+TEST_F(RepetitionCheckTest, RushOrderAtALimitDoesNotEstablishAWrap) {
+  ASSERT_EQ(build_cycle(10000, 0), 10000);
+  ASSERT_EQ(build_jobs({{{"id", "RUSH"}, {"sequence", 0}}}), 1);
+  ASSERT_EQ(build_jobs(create_jobs(10000, 11000, 0)), 1000);
+  EXPECT_EQ(build_jobs(create_jobs(1, 1000, 0)), 0);
+}
+
+TEST_F(RepetitionCheckTest, JobNumberReturnsWithAnotherSequence) {
+  ASSERT_EQ(build_jobs(create_jobs(1, 3, 0, 0)), 2);
+  plant_.run_until(time_ += kMinute);
+  nlohmann::json orders = create_jobs(1, 3, 0, 1);
+  std::swap(orders[0]["sequence"], orders[1]["sequence"]);
+  EXPECT_EQ(build_jobs(orders), 2);
+}
+
+TEST_F(RepetitionCheckTest, RepetitionOfAnEarlierCycleKeepsTheDueTime) {
+  for (const int cycle : {0, 1, 0}) {
+    nlohmann::json orders = create_jobs(1, 2, 0, cycle);
+    orders[0]["due"] = format_time(kTestStartTime + cycle * kDay);
+    build_jobs(orders);
+  }
+  std::vector<Time> due_times;
+  const std::string state = plant_.get_bytes("in");
+  visit_orders_with_due_times(StateView(state), [&](const Order&, Time time) {
+    due_times.push_back(time);
+  });
+  EXPECT_EQ(due_times, std::vector<Time>{kTestStartTime + kDay});
+}
+
+TEST(ReusedJobNumberTest, SourceWithAReaderSuppliesTheNextCycle) {
+  TestPlant plant(format_plant_file(
+      R"({"name":"in","type":"source","interval":"1s","next":"belt"},
+         {"name":"belt","type":"conveyor","capacity":99,"travel_time":"1m",
+          "next":"out"},
+         {"name":"out","type":"sink"})",
+      R"({"name":"in.id","object":"in","kind":"body_id"})"));
+  for (const int cycle : {0, 1}) {
+    const Duration time = cycle * kHour;
+    plant.run_until(time).add_changes(fmt::format(
+        R"({{"orders":[{{"id":"J1","sequence":1,"sequence_cycle":{}}}]}})",
+        cycle));
+    plant.add_reading(time + kSecond, "in.id", "J1");
+    // Two consecutive reads of one ID would be those of one body.
+    plant.add_reading(time + 2 * kSecond, "in.id", fmt::format("V{}", cycle));
+    const std::string state =
+        plant.run_until(time + 10 * kSecond).get_bytes("belt");
+    EXPECT_EQ(std::ranges::count(list_part_ids(StateView(state)),
+                                 PartId::parse_text("J1")),
+              1)
+        << "cycle=" << cycle;
+  }
 }
 
 // A larger plant remembers more departures than a cycle has.

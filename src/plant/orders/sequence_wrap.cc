@@ -17,7 +17,10 @@ constexpr std::size_t kMaxJobNumberDigitCount = 5;
 
 bool is_sequence_isolated(const OrderHistoryRecord& history,
                           std::uint32_t sequence) {
-  if (history.has_wrapped()) return sequence > history.max_received_sequence;
+  // The first values of a wrap may be rush orders of a counter that continues.
+  if (history.has_wrapped() &&
+      history.max_sequence - history.max_received_sequence > kMaxSequenceStep)
+    return sequence > history.max_received_sequence;
   return sequence >
              std::uint64_t{history.max_received_sequence} + kMaxSequenceStep &&
          !are_sequences_adjacent(sequence, history.last_isolated_sequence);
@@ -183,11 +186,12 @@ bool is_job_number(const PartId& id) {
 }
 
 bool is_id_reused(const StateView& state, const Order& order) {
-  return order.cycle_index > 0 && is_job_number(order.id) &&
-         has_order_fingerprint(
-             state, order.id,
-             order.sequence -
-                 state.copy_record<OrderHistoryRecord>().get_modulus());
+  if (order.cycle_index == 0 || !is_job_number(order.id)) return false;
+  const auto history = state.copy_record<OrderHistoryRecord>();
+  // With stated cycles, a job number may return with another sequence.
+  return history.has_stated_cycles() ||
+         has_order_fingerprint(state, order.id,
+                               order.sequence - history.get_modulus());
 }
 
 std::optional<OrderChange> unwrap_sequence(Step& step, OrderChange change) {

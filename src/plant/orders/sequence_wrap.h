@@ -13,8 +13,8 @@ namespace twinwarp::plant {
 // Whether `id` may wrap with the sequence, unlike a VIN.
 bool is_job_number(const PartId& id);
 
-// Whether the previous cycle had the ID of `order`. A departure of that ID is
-// then the earlier body's.
+// Whether an earlier cycle may have had the ID of `order`. A departure of that
+// ID is then the earlier body's.
 bool is_id_reused(const StateView& state, const Order& order);
 
 // Returns `change` with the values for Order::sequence and Order::cycle_index.

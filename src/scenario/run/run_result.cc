@@ -7,6 +7,7 @@
 #include "plant/changes/thresholds.h"
 #include "plant/kpi/bottleneck.h"
 #include "plant/kpi/deadlock.h"
+#include "plant/kpi/parameter_digest.h"
 #include "plant/kpi/station_load.h"
 #include "plant/kpi/stoppage_digest.h"
 #include "plant/orders/due_orders.h"
@@ -115,6 +116,8 @@ void merge_all_but_samples(const pb::RunResult& part, pb::RunResult& merged) {
   merged.mutable_profile()->MergeFrom(profile);
   merged.mutable_values()->MergeFrom(part.values());
   merged.set_stoppage_digest(merged.stoppage_digest() + part.stoppage_digest());
+  merged.set_parameter_digest(merged.parameter_digest() +
+                              part.parameter_digest());
   merged.mutable_waits()->append(part.waits());
   merged.mutable_due_evidence()->append(part.due_evidence());
   for (int scope = 0; scope < part.final_contents_size(); ++scope)
@@ -206,6 +209,8 @@ void KpiRecorder::record_final_state(const Snapshot& snapshot) {
   for (const std::int64_t count : count_scope_contents(*definition_, snapshot))
     result_.add_final_contents(count);
   result_.set_stoppage_digest(plant::compute_stoppage_digest(snapshot));
+  result_.set_parameter_digest(
+      plant::compute_parameter_digest(*definition_, snapshot));
   for (const auto& departure : plant::list_departures(*definition_, snapshot)) {
     // The live twin may have watched the same body.
     if (departure.time <= fork_time_) continue;

@@ -73,7 +73,8 @@ bool is_difference_steady(const pb::ScenarioResult& result, bool has_only_stops,
   const bool is_content_steady = is_negligible(contents[1] - contents[0]);
   // So may one that ships nothing while its contents grow.
   if (!is_content_steady && baseline[1] + jobs[1] == 0) return false;
-  if (has_only_stops) {
+  if (has_only_stops &&
+      compute_sample_mean(result, &Sample::has_changed_parameters) == 0) {
     // A backlog can drain too slowly for a short check period to show it.
     return is_content_steady && is_negligible(jobs[0] + jobs[1]) &&
            (has_max_horizon || is_negligible(compute_sample_mean(
@@ -95,6 +96,8 @@ pb::SettlingSample measure_settling(const pb::ScenarioRequest& request,
                                 baseline.final_contents(0));
   sample.set_has_unfinished_stoppage(run.stoppage_digest() !=
                                      baseline.stoppage_digest());
+  sample.set_has_changed_parameters(run.parameter_digest() !=
+                                    baseline.parameter_digest());
   // An edited plant may have further areas.
   for (int scope = 0; scope < baseline.final_contents_size(); ++scope) {
     sample.set_max_content_difference(

@@ -5,6 +5,7 @@ import json
 import pytest
 
 import twinwarp
+from end_to_end.what_if.test_what_if_unfinished_effects import apply_live_change
 from local_cluster import REPOSITORY, run_twinwarp
 from support.api_contract import ApiClient
 from support.what_if_support import run_scenario
@@ -153,3 +154,51 @@ def test_backlog_has_settled_once_it_has_drained_or_lasted(
     result = run_scenario(api, horizon="2h", baseline=True, changes=changes)["result"]
     assert result["is_settled"] is True
     assert get_cost(result["extension"]["overall"]) == pytest.approx(cost, abs=1)
+
+
+def create_cycle_time_change(cycle_time, **fields):
+    return {"object": "finish", "set": {"cycle_time": cycle_time}, **fields}
+
+
+def start_changed_line(start_cluster, store_capacity, live_cycle_time):
+    objects = [
+        {"name": "start", "type": "source", "next": "weld"},
+        {"name": "weld", "type": "station", "cycle_time": "60s", "next": "store"},
+        {"name": "store", "type": "buffer", "next": "finish"}
+        | {"capacity": store_capacity},
+        {"name": "finish", "type": "station", "cycle_time": "55s", "next": "out"},
+        {"name": "out", "type": "sink"},
+    ]
+    plant = {"format": 1, "objects": objects}
+    api = ApiClient(start_cluster("--forecast-horizon=0s", plant=plant, node_count=1))
+    apply_live_change(api, create_cycle_time_change(live_cycle_time))
+    return api
+
+
+def test_return_to_a_live_value_settles_once_its_backlog_has_drained(start_cluster):
+    api = start_changed_line(start_cluster, 200, "56s")
+    changes = [
+        create_cycle_time_change("120s"),
+        create_cycle_time_change("56s", after="7h"),
+    ]
+    request = {"at": "now", "horizon": "8h", "baseline": True, "changes": changes}
+    result = run_scenario(api, **request)["result"]
+    expected = run_scenario(api, extension="150h", **request)["result"]
+    assert result["is_settled"] is True
+    assert get_cost(result["extension"]["overall"]) == pytest.approx(
+        get_cost(expected["extension"]["overall"]), abs=5
+    )
+
+
+def test_return_to_the_file_value_of_a_changed_station_is_lasting(start_cluster):
+    api = start_changed_line(start_cluster, 20, "80s")
+    repair = [
+        create_cycle_time_change("120s"),
+        create_cycle_time_change("55s", after="2h"),
+    ]
+    alternatives = [
+        {"name": "repair", "changes": repair},
+        {"name": "adjust", "changes": [create_cycle_time_change("70s")]},
+    ]
+    scenario = run_scenario(api, at="now", horizon="8h", alternatives=alternatives)
+    assert [entry["rank"] for entry in scenario["result"]["alternatives"]] == [1, 2]
