@@ -15,6 +15,8 @@ The fixes of version 6 added further cases, which their authors read from the co
 | Tokens that 436a7b59 added with credentials from 7ffd00f are accepted after a restore with other such credentials | [restore_accepts_unexpected_tokens](bugs/restore_accepts_unexpected_tokens.md) |
 | A restore does not notice a missing file in `late-readings/` | [backup_lacks_voter_records](bugs/backup_lacks_voter_records.md) |
 | After a restore, a gate's return ends the outage of its object's `fault` sensor, whichever source that had | [outage_counts_as_observed](bugs/outage_counts_as_observed.md) |
+| A hold that ends within about 250 ms after a node has become a primary can leave a sensor unmarked, or mark it for its former source | [crash_loses_gate_binding](bugs/crash_loses_gate_binding.md) |
+| A sensor that another source still feeds can get an outage: if an epoch begins between a `DELETE` and its commit, at the clean stop of a redundant connector, at any expiry after an upgrade until it reports, or if an area token holds under its writer's name | [outage-sources](outage-sources.md) |
 | After a power loss of the bridge's machine without `--will-topic`, the death of a QoS 0 or Sparkplug sensor that is no KPI sensor can be dropped | [mqtt_publishers_and_restarts](bugs/mqtt_publishers_and_restarts.md) |
 | An OPC UA backlog in one message that takes over `max_hold` + 7 s can cost the hold | [opcua_reconnects_and_gaps](bugs/opcua_reconnects_and_gaps.md) |
 | A table with an unknown header above another one passes for title rows | [table_cells_are_misread](bugs/table_cells_are_misread.md) |
@@ -30,8 +32,7 @@ whose tests show only some of them.
 
 ## Seen once, without a cause
 
-- The checker found six parts in a buffer whose capacity a change had lowered from 16 to 1. Three had arrived in one instant, probably that of an edit, 0.4 ms after an inventory.
-- `GET /v1/parts/ID` gave 404 for 1 of 41 departed bodies of a source that an edit had added.
+- In the simulator, an empty node waited 20 s for a reply with the genesis record.
 - A healthy node was evicted for 7 s at 450,000 readings/s on five machines, with commit 5801e1a.
 - A holding source's readings were refused as late on 129 local nodes, with release 7ffd00f.
 
@@ -39,7 +40,7 @@ whose tests show only some of them.
 
 | Reason | Examples |
 |---|---|
-| A fault costs only time, or an explicit error | A relieved node slows a catch-up (`starved_node_is_not_relieved`). `plant apply` needs a node with a link to the coordinator (`cut_between_router_and_primary`). A read-only disk counts as absent (`full_disk_blocks_cold_start`). A value file that is unreadable for 12 s is copied again (`transient_read_error_erases_segments`). `declare-lost` of several nodes can stop halfway at the limit of two. The Python `Writer` does not split a request after a proxy's 413. |
+| A fault costs only time, or an explicit error | A relieved node slows a catch-up (`starved_node_is_not_relieved`). `plant apply` needs a node with a link to the coordinator (`cut_between_router_and_primary`). A read-only disk counts as absent (`full_disk_blocks_cold_start`). A value file that is unreadable for 12 s is copied again (`transient_read_error_erases_segments`). `declare-lost` of several nodes can stop halfway at the limit of two. A column `SpeedQuality` with scores fails a historian file until it is ignored by name. The Python `Writer` does not split a request after a proxy's 413. |
 | The outcome of a request without a response is unknown | `unfenced_requests`, `timed_out_declaration_is_chosen`, `command_failures`, `paused_request_advances_new_hold` |
 | It is beyond the fault model | A clone with its memory (`replaced_voter_splits_cluster`); a third wrong clock (`corrected_clock_jump_commits_future`) |
 | The input has its documented meaning | A lone `quality=64`, a counter's jump below the limit, a gate that stays released until its next reading, a compressed body without `Twinwarp-Source`, a Python thread that pauses and then writes old readings |

@@ -349,7 +349,7 @@ TEST(InventoryPropertyTest, JobsEqualTheTruthAfterEdits) {
     check_random_plants(id_origin, Incident::kEdit);
 }
 
-// Expected failures; see journal/inventory-accounting.md.
+// Known issue: An inventory can leave the jobs of areas wrong.
 TEST(InventoryPropertyTest, JobsEqualTheTruthAfterGeneratedPartsAreReplaced) {
   EXPECT_NONFATAL_FAILURE(
       EXPECT_EQ(

@@ -1,6 +1,7 @@
 #include "model/revision/tracked_line.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 namespace twinwarp::plant {
 namespace {
@@ -41,6 +42,16 @@ TEST(TrackedLineTest, SilentReaderLosesNoCountedJob) {
 TEST(TrackedLineTest, ReplacedGateInheritsNothing) {
   for (const SensorFault fault : {SensorFault::kEdit, SensorFault::kRemoval})
     check_tracked_lines(fault, {0, 29, 47, 67, 86, 182});
+}
+
+// Known issue: In a repair loop, bodies can enter twice or repairs be missed.
+TEST(TrackedLineTest, RepairLoopKeepsEntriesContentsAndReworkRate) {
+  EXPECT_NONFATAL_FAILURE(check_tracked_lines(SensorFault::kNone, {266}),
+                          "entered=");
+  EXPECT_NONFATAL_FAILURE(check_tracked_lines(SensorFault::kNone, {313}),
+                          "present=");
+  EXPECT_NONFATAL_FAILURE(check_tracked_lines(SensorFault::kNone, {241}),
+                          "rework_rate=");
 }
 
 TEST(TrackedLineTest, BodyThatReturnsFromAShortRepairCountsOnce) {

@@ -1,5 +1,6 @@
 """Open bugs of sources and their readings."""
 
+import json
 import time
 
 import pytest
@@ -17,6 +18,7 @@ from support.known_issues import (
     expected_failure,
     timing_dependent_failure,
 )
+from twinwarp import Client, Writer
 
 LINE = create_line(create_station("weld", "1s"))
 
@@ -140,3 +142,42 @@ def test_error_text_is_no_value(start_api):
     response = api.send_request("POST", "/api/v2/write", line.encode())
 
     check_promise(response.status != 204, "stored")
+
+
+# Known issue: A level verdict counts again after bad quality.
+@expected_failure
+def test_unchanged_level_verdict_scraps_one_body(tmp_path):
+    check = create_station("check", "10s", type="inspection")
+    plant = create_plant(create_line(check), "check.verdict")
+    plant["sensors"][0]["mode"] = "level"
+    (tmp_path / "plant.json").write_text(json.dumps(plant))
+    readings = [
+        create_reading("check.verdict", f"2027-01-04T06:0{minute}:05Z", value)
+        for minute, value in enumerate(["pass", "scrap", None, "scrap"])
+    ]
+    (tmp_path / "readings.jsonl").write_text("\n".join(map(json.dumps, readings)))
+
+    parts = run_twinwarp_json(
+        *("simulate", tmp_path / "plant.json", "--start=2027-01-04T06:00:00Z"),
+        *("--duration=5m", "--readings", tmp_path / "readings.jsonl"),
+    )["parts"]
+
+    assert parts["scrapped"] > 0
+    check_promise(parts["scrapped"] == 1, parts)
+
+
+# Known issue: A poller that closes its source after each poll gets modeled jobs.
+@timing_dependent_failure
+def test_stopped_station_has_no_job_between_polls(start_api):
+    line = create_line(create_station("weld", "100ms"))
+    api = start_api(create_plant(line, "weld.counter"))
+    poll_times = []
+    for _ in range(3):
+        poll_times.append(time.time_ns())
+        with Writer(Client(api.cluster.url), source="poller") as writer:
+            writer.write("weld.counter", 7)
+        api.cluster.wait_for_commit(time.time_ns() + SECOND // 2)
+
+    kpis = get_weld_kpis(api, poll_times[1], poll_times[2])
+
+    check_promise(kpis["job_count"] == 0, kpis)

@@ -13,7 +13,7 @@ from end_to_end.known_issues.plants import (
     list_part_ids,
 )
 from local_cluster import parse_time, run_twinwarp, wait_until
-from support.api_contract import MILLISECOND
+from support.api_contract import MILLISECOND, SECOND
 from support.known_issues import (
     check_promise,
     expected_failure,
@@ -43,6 +43,57 @@ def test_names_can_be_exchanged_twice(start_api):
 
     part_ids = list_part_ids(api, "a")
     check_promise(part_ids == ["ONE"], part_ids)
+
+
+def list_departures(api, **query):
+    response = api.send_request("GET", "/v1/events", types="departed", **query)
+    events = map(json.loads, response.body.splitlines())
+    return [event for event in events if event["type"] == "departed"]
+
+
+# Known issue: Beyond 16 areas in a loop, an area counts a body at each exit.
+@expected_failure
+def test_each_of_20_looped_areas_counts_a_body_once(start_api):
+    names = [f"booth-{index}" for index in range(20)]
+    split = {"next": names, "routing": "percentage", "shares": dict.fromkeys(names, 1)}
+    inspection = {"type": "inspection", "rework_rate": 0.8, "rework": "repair"}
+    objects = [
+        {"name": "in", "type": "source", "interval": "1s", "next": ["queue"]},
+        create_buffer("queue", 500) | split,
+        *(create_station(name, "5ms", area=name, next=["check"]) for name in names),
+        create_station("check", "5ms", next=["out"]) | inspection,
+        create_buffer("repair", 500) | {"next": ["queue"]},
+        {"name": "out", "type": "sink"},
+    ]
+    api = start_api(create_plant(objects), "--initial-downtime=5m", "--seed=1")
+    start = get_start_time(api)
+    interval = {"from_": start, "to": start + 200 * SECOND + 900 * MILLISECOND}
+    api.cluster.wait_for_commit(interval["to"])
+
+    areas = api.get_json("/v1/kpis", **interval)["areas"]
+
+    exits = {(x["object"], x["part"]) for x in list_departures(api, **interval)}
+    for name in names:
+        body_count = sum(object_name == name for object_name, _ in exits)
+        job_count = areas[name]["job_count"]
+        assert 0 < body_count <= job_count
+        check_promise(job_count == body_count, f"{name=} {job_count=} {body_count=}")
+
+
+# Known issue: A shipped body with a generated ID keeps its first trace if it returns.
+@expected_failure
+def test_trace_of_a_readopted_body_has_its_last_stay(start_api):
+    belt = {"name": "belt", "type": "conveyor", "capacity": 9, "travel_time": "200ms"}
+    line = create_line(create_station("weld", "500ms"), belt)
+    api = start_api(create_plant(line), "--initial-downtime=10s")
+    move = {"changes": [{"part": "P0-1", "move_to": "belt"}]}
+    move_time = commit_request(api, "/v1/changes", move)
+    api.cluster.wait_for_commit(move_time + SECOND)
+
+    trace = api.get_json("/v1/parts/P0-1")
+
+    assert not trace["present"]
+    check_promise(parse_time(trace["last_seen"]) >= move_time, trace)
 
 
 # Known issue: `twinwarp change` can report a rejected move as committed.

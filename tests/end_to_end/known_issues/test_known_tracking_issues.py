@@ -3,7 +3,10 @@
 import re
 from datetime import timedelta
 
+import pytest
+
 import forecast_accuracy
+from end_to_end.tracking.test_tracking_properties import TOLERANCE, compare_output
 from ground_truth.simulation import START
 from ground_truth.situations import WARM_UP_TIME
 from local_cluster import run_twinwarp_json
@@ -18,6 +21,15 @@ def run_with_line_counters(plant_name, seed, *arguments):
 
 def parse_hours(duration):
     return int(re.match(r"(\d+)h", duration)[1])
+
+
+# Known issue: In a few layouts, the output is 1 to 4% off despite faultless sensors.
+@expected_failure
+@pytest.mark.parametrize("seed", [391, 418])
+def test_random_plant_ships_its_true_output(seed, tmp_path):
+    _, output_error, _ = compare_output(seed, tmp_path)
+
+    check_promise(abs(output_error) <= TOLERANCE, f"{output_error=}")
 
 
 # Known issue: With sparse sensors, a forecast's P10 to P90 is too narrow.
