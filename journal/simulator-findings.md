@@ -290,3 +290,8 @@ About 20,000 seeds ran on eight successive builds, an eighth of them with zones.
 | 23000042 | Drains took the lag past 2 s. | Open. The remaining nodes were short of their `memory_budget` of 1 MiB. On a later build, 300 seeds of drains passed. |
 
 Any change of timing changes a seed's run, so these reproduce only on the builds that found them.
+
+## A false report in version 6
+
+Seed 1599 reported an answer with one reading more than the final history. That was the outage reading of a closed source, 1 ns after the time through which the
+simulator had read the history. Runs beyond the fault model assume that no reading follows it, which was untrue once a close logged one. They now read it after that commit.

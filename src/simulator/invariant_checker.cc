@@ -319,11 +319,13 @@ void InvariantChecker::verify_reading_answers(const ReadingSet& history,
                    });
     }
     if (answer.records != expected) {
+      const auto first = std::ranges::mismatch(answer.records, expected).in1;
       throw Violation(
           "P1: node {} returned {} readings in ({}, {}], which differ from the "
-          "{} in the final history",
+          "{} in the final history at {}",
           answer.node, answer.records.size(), format_offset(query.from),
-          format_offset(query.to), expected.size());
+          format_offset(query.to), expected.size(),
+          first != answer.records.end() ? format_reading(*first) : "the end");
     }
   }
 }

@@ -417,6 +417,11 @@ class Simulation {
     } else if (!sources_.empty() && random_.draw_one_in(16)) {
       sources_.front()->abandon_source();
     }
+    // The end of a hold logs outage readings, which the result must include.
+    if (parameters_.exceeds_fault_model()) {
+      wait_for_commit(environment_.get_time());
+      wait_for_commit(environment_.get_time() + checker_.get_clock_error());
+    }
     wait_until("a scenario did not finish",
                [this] { return !planner_.has_unfinished_scenarios(); });
     wait_for_commit(
