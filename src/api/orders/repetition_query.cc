@@ -100,7 +100,8 @@ PlantQuery create_repetition_query(const plant::PlantDefinition& plant,
     query.lps.push_back(plant.objects[source].lp);
   }
   std::ranges::sort(query.lps);
-  query.lps.erase(std::ranges::unique(query.lps).begin(), query.lps.end());
+  query.lps.erase(std::unique(query.lps.begin(), query.lps.end()),
+                  query.lps.end());
   return query;
 }
 
