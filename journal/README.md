@@ -147,6 +147,8 @@ describes the code of its time. The [docs](../docs) describe the present.
 - [Which station is the bottleneck](bottleneck.md)
 - [Production orders](orders.md)
 - [Inventories and manual corrections](inventory.md)
+- [Jobs and gates after an inventory](inventory-accounting.md)
+- [An oracle for sensor tracking](tracking-oracle.md)
 - [Thresholds](thresholds.md)
 - [Due dates](due-dates.md)
 - [Losses by cause](losses.md)
