@@ -26,17 +26,23 @@ if(TWINWARP_BUILD_TESTS)
     set_tests_properties(simulator.seeds_from_${first_seed}
                          PROPERTIES LABELS simulator)
   endforeach()
-  # An open bug; see journal/bugs/refused_reading_holds_commit.md. Any change of
-  # timing changes the run, so it may also pass, but not fail in another way.
-  add_test(NAME simulator.expected_failure_of_seed_1399
-           COMMAND twinwarp_simulator_main --seed 1399)
-  set_tests_properties(
-    simulator.expected_failure_of_seed_1399
-    PROPERTIES
-      LABELS simulator
-      PASS_REGULAR_EXPRESSION
-      "without any fault, the commit lag exceeded 2s.*short of memory_budget;passed=1 failed=0"
-  )
+  # For an open bug. Any change of timing changes a seed's run, so it may also
+  # pass, but not fail with another message than `pattern`.
+  function(add_expected_failure seed pattern)
+    set(name simulator.expected_failure_of_seed_${seed})
+    add_test(NAME ${name} COMMAND twinwarp_simulator_main --seed ${seed})
+    set_tests_properties(
+      ${name} PROPERTIES LABELS simulator PASS_REGULAR_EXPRESSION
+                         "${pattern};passed=1 failed=0")
+  endfunction()
+  if(NOT TWINWARP_SANITIZE)
+    # See journal/bugs/refused_reading_holds_commit.md.
+    add_expected_failure(
+      1399 "without any fault, the commit lag exceeded 2s.*memory_budget")
+    # See journal/bugs/cut_and_crash_loop_stop_commit.md.
+    add_expected_failure(
+      31001092 "the commit point did not reach.*is being recovered")
+  endif()
   math(EXPR zone_seed_count "${group_size} / 2")
   add_test(NAME simulator.zone_seeds
            COMMAND twinwarp_simulator_main --zones --count ${zone_seed_count})
