@@ -5,4 +5,4 @@
   never repeated it. The commit point stays before such a reading for 3 s, [as documented](../../docs/ingest.md#overload), although the other writers were admitted again after 0.6 s.
 - **Frequency.** 1 of the 2,000 fixed seeds. Of 1,200 further seeds without faults none fails, as with 436a7b59. The code in `src/flow` is that of 436a7b59.
 - **Test.** `simulator.expected_failure_of_seed_1399`. A change of timing can make that seed pass without a fix; there is no scripted test yet.
-- **Not chosen.** A shorter wait would make the retries of real clients late. Exempting overload from the simulator's bound would hide other stalls.
+- **No fix was attempted.** A shorter wait would make the retries of real clients late. Exempting overload from the simulator's bound would hide other stalls.

@@ -217,6 +217,7 @@ def test_no_value_is_lost_while_each_side_is_killed(create_site):
         )
     assert (outage.value, outage.sequence) == (None, 2**32 - 1)
     assert outage.time < stop_time
+    assert site.list_values("tag0", start)[-1] is not None
 
 
 def test_lost_acknowledgement_repeats_no_value(create_site):
@@ -237,7 +238,7 @@ def test_lost_acknowledgement_repeats_no_value(create_site):
     assert any(x.sensor == "untimed" and x.value for x in readings)
 
 
-@pytest.mark.parametrize("user, policy", [("", "Basic256Sha256"), ("twin", "None")])
+@pytest.mark.parametrize("user, policy", [("", "default"), ("twin", "None")])
 def test_reconnects_resume_one_session_with_an_encrypted_password(
     create_site, user, policy
 ):
@@ -251,7 +252,9 @@ def test_reconnects_resume_one_session_with_an_encrypted_password(
     with start_proxy(f"opc.tcp://127.0.0.1:{site.port}") as proxy:
         proxy.filter_bytes = record_and_garble
         url = proxy.url.replace("http", "opc.tcp")
-        options = ("--server", url, "--security-policy", policy)
+        options = ["--server", url]
+        if policy != "default":
+            options += ["--security-policy", policy]
         site.start_bridge(*options, "--publishing-interval=1", user=user)
         start = site.wait_for_delivery()
         for _ in range(2):
@@ -265,6 +268,7 @@ def test_reconnects_resume_one_session_with_an_encrypted_password(
         site.check_readings(start)
     assert (site.directory / "sessions").read_text() == "."
     assert b"secret" not in b"".join(traffic)
+    assert (b"tag0" in b"".join(traffic)) == (policy == "None")
 
 
 def test_events_count_once_and_gaps_have_bad_quality(create_site):
