@@ -497,9 +497,11 @@ LineMemberRecord decode_line_status(const Step& step,
 
 void update_line_member(Step& step, ObjectIndex sender,
                         const LineStatusMessage& message) {
-  auto& member = step.upsert_record<LineMemberRecord>(sender);
-  account_for_disturbance(step, member, step.upsert_record<LineRecord>());
-  member = decode_line_status(step, message);
+  // A copy, since appending a LineRecord may move the state.
+  const LineMemberRecord former = step.upsert_record<LineMemberRecord>(sender);
+  account_for_disturbance(step, former, step.upsert_record<LineRecord>());
+  step.upsert_record<LineMemberRecord>(sender) =
+      decode_line_status(step, message);
 }
 
 void update_line_neighbor(Step& step, ObjectIndex sender,
