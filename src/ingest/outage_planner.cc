@@ -48,7 +48,9 @@ ReadingSet OutagePlanner::take_due_outages(const pb::Directive::Wave& wave,
                 [&](const auto& entry) { return take_outage(entry.second); });
   std::erase_if(losses_, [&](const auto& entry) {
     return !announced_ids.contains(entry.first) &&
-           entry.second.watermark() + kCurrentSourceLag < closed_time;
+           std::min<Time>(entry.second.watermark(), closed_time) +
+                   kCurrentSourceLag <
+               closed_time;
   });
   return due;
 }
