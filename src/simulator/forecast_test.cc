@@ -4,6 +4,7 @@
 
 #include "cluster/settings.h"
 #include "scenario/forecast/forecaster.h"
+#include "simulator/scenario_fixture.h"
 #include "simulator/simulated_cluster.h"
 
 namespace twinwarp::simulator {
@@ -78,6 +79,43 @@ TEST(ForecastTest, AnswersReadThatSimulatesLongerThanOneCall) {
       query, [&](const auto& result) { answer = result; });
   environment.run_until(10 * kMinute, [&] { return answer.has_value(); });
   EXPECT_TRUE(absl::IsUnavailable(answer.value().status()));
+}
+
+// The memory of its node fits one run, also with the forecast's extension.
+class SingleRunMemoryTest : public ScenarioFixture {
+ protected:
+  SingleRunMemoryTest()
+      : ScenarioFixture({.node_count = 1,
+                         .memory_budget_bytes = 30 * kRunBytesPerObject,
+                         .forecast_horizon = kHour}) {}
+};
+
+TEST_F(SingleRunMemoryTest, RequestsRunBetweenTwoLongForecasts) {
+  ScenarioService& scenarios = cluster_.get_machine(0).get_scenarios();
+  set_task_intervals(5 * kSecond);
+  environment_.run_until(kMinute, [&] {
+    return scenarios.get_statistics().active_worker_count > 0;
+  });
+  environment_.run_for(18 * kSecond);
+  const Time submit_time =
+      cluster_.wait_for_result<Time>(kSecond, request_commit_point).value();
+  for (int planner = 0; planner < 5; ++planner) {
+    pb::ScenarioRequest request = create_request();
+    request.set_planner(std::to_string(planner));
+    submit_scenario(request);
+  }
+
+  set_task_intervals(kMillisecond);
+
+  const auto read_fork_time = [&] {
+    const auto is_needed = [](const pb::ScenarioRecord&) { return true; };
+    return scenarios.read_local_forecast(is_needed)->request().fork_time();
+  };
+  environment_.run_until(kMinute,
+                         [&] { return read_fork_time() > submit_time; });
+  // The forecast that follows the long one has ended after those requests.
+  EXPECT_GT(read_fork_time(), submit_time);
+  EXPECT_EQ(scenarios.get_statistics().unfinished_scenario_count, 0);
 }
 
 }  // namespace

@@ -24,6 +24,17 @@ constexpr Duration kPendingAnswerInterval = kForecastQueryTimeout / 4;
 // The maximal time between two queries of one request.
 constexpr Duration kForecastLeaseDuration = 5 * kSecond;
 constexpr std::size_t kMaxRetainedForecastCount = 16;
+// Lasts for many dispatches.
+constexpr Duration kMinYieldDuration = 2 * kSecond;
+
+// A forecast can leave no memory for other runs. Returns how long they get the
+// nodes after one that took `run_duration`: equally long, unless only that
+// would make the forecast older than kRefreshPeriod.
+Duration compute_yield_duration(Duration run_duration) {
+  const Duration slack = kRefreshPeriod - 2 * run_duration;
+  if (slack < 0) return run_duration;
+  return std::min(run_duration, std::max(slack, kMinYieldDuration));
+}
 
 std::size_t estimate_checkpoint_bytes(const ScenarioContext& context,
                                       std::size_t worker_count) {
@@ -82,12 +93,14 @@ absl::StatusOr<pb::RunSpecification> specify_query_run(
 Forecaster::Forecaster(ScenarioContext& context, BaselineDirectory& baselines,
                        LiveChangeMonitor& live_changes,
                        ForecastEnsemble& ensemble,
-                       const PoolBuilder& pool_builder, Duration horizon)
+                       const PoolBuilder& pool_builder,
+                       const ScenarioQueue& scenarios, Duration horizon)
     : context_(context),
       baselines_(baselines),
       live_changes_(live_changes),
       ensemble_(ensemble),
       pool_builder_(pool_builder),
+      scenarios_(scenarios),
       horizon_(horizon) {}
 
 std::vector<NodeIndex> Forecaster::tick() {
@@ -159,6 +172,7 @@ void Forecaster::refresh_forecast() {
     refresh_time_ =
         next_start_time_ + kRefreshPeriod - 2 * (now - next_start_time_);
     min_refresh_time_ = now + (now - next_start_time_);
+    yield_end_time_ = now + compute_yield_duration(now - next_start_time_);
     if (next_->get_state() == pb::ScenarioRecord::DONE) {
       current_ = next_;
       run_duration_ = now - next_start_time_;
@@ -184,6 +198,7 @@ void Forecaster::refresh_forecast() {
   // A catch-up would pass the forecast before it is finished.
   if (horizon_ == 0 || statistics.is_in_bulk_step || next_ != nullptr ||
       !statistics.is_ready || (now < refresh_time_ && !is_obsolete) ||
+      (now < yield_end_time_ && scenarios_.has_pending_runs()) ||
       commit_point < context_.twin.get_genesis().start_time()) {
     return;
   }

@@ -10,6 +10,7 @@
 #include "scenario/scheduler/live_inputs.h"
 #include "scenario/scheduler/pool_builder.h"
 #include "scenario/scheduler/scenario_job.h"
+#include "scenario/scheduler/scenario_queue.h"
 
 namespace twinwarp {
 
@@ -21,7 +22,8 @@ class Forecaster : public RunProducer {
   // A horizon of 0 disables the forecast.
   Forecaster(ScenarioContext& context, BaselineDirectory& baselines,
              LiveChangeMonitor& live_changes, ForecastEnsemble& ensemble,
-             const PoolBuilder& pool_builder, Duration horizon);
+             const PoolBuilder& pool_builder, const ScenarioQueue& scenarios,
+             Duration horizon);
 
   std::vector<NodeIndex> tick() override;
   bool needs_dispatch() const override {
@@ -75,6 +77,7 @@ class Forecaster : public RunProducer {
   LiveChangeMonitor& live_changes_;
   ForecastEnsemble& ensemble_;
   const PoolBuilder& pool_builder_;
+  const ScenarioQueue& scenarios_;
   const Duration horizon_;
   std::shared_ptr<ScenarioJob> current_;
   std::shared_ptr<ScenarioJob> next_;
@@ -88,6 +91,8 @@ class Forecaster : public RunProducer {
   Time refresh_time_ = 0;
   // The earliest refresh after a live change.
   Time min_refresh_time_ = 0;
+  // The earliest refresh while runs of scenarios wait.
+  Time yield_end_time_ = 0;
   absl::Status last_error_;
   std::list<Query> queries_;
 };

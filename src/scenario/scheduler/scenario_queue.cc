@@ -60,6 +60,12 @@ void ScenarioQueue::add_job(ScenarioJob& job) {
       .result_bytes = estimate_scheduler_bytes(context_, job.get_request())};
 }
 
+bool ScenarioQueue::has_pending_runs() const {
+  return std::ranges::any_of(entries_, [](const auto& item) {
+    return item.second.job->has_pending_runs();
+  });
+}
+
 absl::Status ScenarioQueue::check_memory(
     const pb::ScenarioRequest& request) const {
   if (const std::size_t size_bytes =

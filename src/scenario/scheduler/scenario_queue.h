@@ -26,6 +26,7 @@ class ScenarioQueue : public RunProducer {
   void add_job(ScenarioJob& job);
   void remove_job(const std::string& id) { entries_.erase(id); }
   bool is_empty() const { return entries_.empty(); }
+  bool has_pending_runs() const;
 
   std::vector<NodeIndex> tick() override;
   bool needs_dispatch() const override { return !is_empty(); }

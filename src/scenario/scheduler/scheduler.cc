@@ -34,7 +34,7 @@ Scheduler::Scheduler(ScenarioContext& context, ReplicatedStore& store,
       fork_time_selector_(context, baselines_, live_changes_),
       ensemble_(context, baselines_, live_changes_, forecast_horizon),
       forecaster_(context, baselines_, live_changes_, forecast_ensemble_,
-                  dispatcher_.get_pool_builder(), forecast_horizon),
+                  dispatcher_.get_pool_builder(), queue_, forecast_horizon),
       forecast_record_(context, store, finalizer_, forecast_horizon) {
   for (RunProducer* const producer : std::initializer_list<RunProducer*>{
            &forecaster_, &calibrator_, &baselines_, &queue_, &ensemble_,

@@ -124,9 +124,9 @@ class Scheduler {
   ForkTimeSelector fork_time_selector_;
   Ensemble ensemble_;
   ForecastEnsemble forecast_ensemble_{context_, baselines_};
+  ScenarioQueue queue_{context_, baselines_, dispatcher_.get_pool_builder()};
   Forecaster forecaster_;
   ForecastRecord forecast_record_;
-  ScenarioQueue queue_{context_, baselines_, dispatcher_.get_pool_builder()};
   Calibrator calibrator_{context_, queue_};
   std::map<std::string, Entry> entries_;
   // When the last successful synchronization started.
