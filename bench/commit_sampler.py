@@ -2,10 +2,12 @@
 
 import bisect
 import itertools
+import json
 import multiprocessing
 import threading
 from functools import partial
 from multiprocessing.connection import Connection
+from pathlib import Path
 from typing import Any, Optional
 
 from harness.client import MILLISECOND, SECOND, Client, Endpoints, get_time
@@ -74,6 +76,10 @@ class CommitSampler:
         self._workers.__exit__()
         self._connection.close()
         self._process.join()
+
+    def write_samples(self, path: Path) -> None:
+        """Writes a JSON list of [response time, commit point, request time]."""
+        path.write_text(json.dumps(self._samples))
 
     def get_current_lag(self) -> int:
         return get_time() - max(sample[1] for sample in self._samples[-20:])

@@ -159,6 +159,7 @@ def measure_load(
             sleep_until(end)
             steal_share = compute_steal_share(cpu_times, read_cpu_times())
             feed_delays = feed_sampler.get_delay_percentiles()
+    commit_sampler.write_samples(deployment.directory / "commit-samples.json")
     lags = commit_sampler.list_lags(start, end)
     unhealthy_count = sum(lag >= MAX_HEALTHY_LAG for lag in lags)
     # The last watermark that an instant needs is sent this long after it.
