@@ -139,7 +139,7 @@ class ValueRecorder:
         return self.has_event_kind(tag) and mode == "event"
 
     def _is_repeatable(self, tag: Tag, value: Value) -> bool:
-        """After bad quality, even an unchanged level verdict applies to a part."""
+        """A failing verdict of unknown age may be that of a part that has left."""
         if self._sensors[tag.sensor]["kind"] == "verdict":
             is_pass = value == 1 or str(value).lower() == "pass"
             return is_pass and not self._is_event(tag)

@@ -27,9 +27,17 @@ bool update_verdict_record(Step& step, const SensorDefinition& sensor,
   const Duration cycle_time = step.get_parameters().process_time.mean;
   auto& record = step.upsert_record<VerdictRecord>();
   const Time last_time = std::exchange(record.reading_time, step.get_time());
-  if (std::exchange(record.last_verdict, verdict) != verdict) return true;
+  const Verdict previous = std::exchange(record.last_verdict, verdict);
+  const Verdict last_reported =
+      previous == Verdict::kNone ? record.interrupted_failure : previous;
+  record.interrupted_failure =
+      verdict == Verdict::kNone && last_reported != Verdict::kPass
+          ? last_reported
+          : Verdict::kNone;
   if (verdict == Verdict::kNone) return false;
-  record.is_level |= is_repeated_sample(reading, last_time, cycle_time);
+  if (verdict != last_reported) return true;
+  if (verdict == previous)
+    record.is_level |= is_repeated_sample(reading, last_time, cycle_time);
   return sensor.mode == SignalMode::kEvent ||
          (sensor.mode == SignalMode::kAutomatic && !record.is_level);
 }
@@ -56,10 +64,7 @@ void apply_verdict(Step& step, const SensorDefinition& sensor,
   const Verdict previous =
       step.get_view().copy_record<VerdictRecord>().last_verdict;
   const bool was_sampling = previous == Verdict::kNone;
-  if (!update_verdict_record(step, sensor, reading, verdict) ||
-      verdict == Verdict::kNone) {
-    return;
-  }
+  if (!update_verdict_record(step, sensor, reading, verdict)) return;
   observe_verdict(step, verdict, previous);
   update_verdict_timing(step);
   // A gate in the repair branch has not taken the part of the last verdict, so

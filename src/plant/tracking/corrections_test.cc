@@ -38,6 +38,30 @@ TEST(VerdictTest, PolledVerdictAppliesToOneInspection) {
   EXPECT_EQ(totals.shipped, 2);
 }
 
+TEST(VerdictTest, OnlyAnEventCountsAgainAfterBadQuality) {
+  for (const auto& [fields, is_polled, expected_count] :
+       {std::tuple(R"(,"mode":"level")", false, 1U), std::tuple("", true, 1U),
+        std::tuple(R"(,"mode":"event")", false, 2U),
+        std::tuple("", false, 2U)}) {
+    TestPlant plant(format_line("paint", "verdict", fields));
+    plant.add_reading(kHour, "sensor", "scrap");
+    if (is_polled) plant.add_reading(kHour + kSecond, "sensor", "scrap");
+    plant.add_reading(70 * kMinute, "sensor", Value::from_bad_quality());
+    plant.add_reading(71 * kMinute, "sensor", Value::from_bad_quality());
+    plant.add_reading(72 * kMinute, "sensor", "scrap");
+    EXPECT_EQ(plant.run_until(4 * kHour).get_totals().scrapped, expected_count)
+        << fields << is_polled;
+  }
+}
+
+TEST(VerdictTest, ChangedLevelCountsAfterBadQuality) {
+  TestPlant plant(format_line("paint", "verdict", R"(,"mode":"level")"));
+  plant.add_reading(10 * kMinute, "sensor", "pass");
+  plant.add_reading(20 * kMinute, "sensor", Value::from_bad_quality());
+  plant.add_reading(30 * kMinute, "sensor", "scrap");
+  EXPECT_EQ(plant.run_until(4 * kHour).get_totals().scrapped, 1);
+}
+
 TEST(OccupancyTest, AbsentPartIsOverdueAfterTheDebounceTimeAndNotDeleted) {
   TestPlant plant(format_line("paint", "presence"));
   const auto is_overdue = [&](Duration time) {

@@ -681,7 +681,9 @@ struct VerdictRecord {
   // kNone after bad quality.
   Verdict last_verdict = Verdict::kNone;
   // Whether the sensor has repeated a verdict too soon for another inspection.
-  bool is_level = false;
+  bool is_level : 1 = false;
+  // During bad quality, the rework or scrap verdict before it; otherwise kNone.
+  Verdict interrupted_failure : 7 = Verdict::kNone;
   // The next inspections that estimates leave out because of bad quality.
   std::uint16_t recovery_count = 0;
 };

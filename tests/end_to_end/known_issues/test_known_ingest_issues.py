@@ -1,6 +1,5 @@
 """Open bugs of sources and their readings."""
 
-import json
 import time
 
 import pytest
@@ -142,28 +141,6 @@ def test_error_text_is_no_value(start_api):
     response = api.send_request("POST", "/api/v2/write", line.encode())
 
     check_promise(response.status != 204, "stored")
-
-
-# Known issue: A level verdict counts again after bad quality.
-@expected_failure
-def test_unchanged_level_verdict_scraps_one_body(tmp_path):
-    check = create_station("check", "10s", type="inspection")
-    plant = create_plant(create_line(check), "check.verdict")
-    plant["sensors"][0]["mode"] = "level"
-    (tmp_path / "plant.json").write_text(json.dumps(plant))
-    readings = [
-        create_reading("check.verdict", f"2027-01-04T06:0{minute}:05Z", value)
-        for minute, value in enumerate(["pass", "scrap", None, "scrap"])
-    ]
-    (tmp_path / "readings.jsonl").write_text("\n".join(map(json.dumps, readings)))
-
-    parts = run_twinwarp_json(
-        *("simulate", tmp_path / "plant.json", "--start=2027-01-04T06:00:00Z"),
-        *("--duration=5m", "--readings", tmp_path / "readings.jsonl"),
-    )["parts"]
-
-    assert parts["scrapped"] > 0
-    check_promise(parts["scrapped"] == 1, parts)
 
 
 # Known issue: A poller that closes its source after each poll gets modeled jobs.
