@@ -60,7 +60,8 @@ class HedgedSender:
         branches: dict[Future[Any], tuple[RequestProgress, float]] = {}
 
         def start_branch() -> RequestProgress:
-            progress = RequestProgress()
+            # The next branch must know this URL even if the thread starts late.
+            progress = RequestProgress(self._transport.choose_url(urls))
             # Only the first branch's refusals are counted.
             copy_header = {"Twinwarp-Copy": "true"} if branches else {}
             future = self._pool.submit_task(

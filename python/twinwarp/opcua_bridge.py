@@ -112,6 +112,8 @@ class OpcUaBridge:
         self._store_worker = WorkerPool(1)
         self._has_subscribed = False
         self._has_transferred = False
+        # The recorder's value_count at the last _report_outage.
+        self._reported_value_count = 0
         # Whether the subscription is to be replaced once it is drained.
         self._is_subscription_outdated = False
         # The time of the oldest reading of each of _progress.unarchived_numbers that
@@ -142,6 +144,7 @@ class OpcUaBridge:
                     raise
                 self.record_problem("reconnects", repr(error))
             self._writer.set_complete_time(self._progress.complete_time)
+            self._report_outage()
             time.sleep(_RECONNECT_DELAY_SECONDS)
 
     def wait_until_behind(self) -> None:
@@ -177,6 +180,20 @@ class OpcUaBridge:
             if self._writer.fetch_is_holding():
                 return
         self._progress.needs_current_values, self._refresh = True, None
+
+    def _report_outage(self) -> None:
+        """Requires: the connection has ended, and its values are stored.
+
+        They may precede the first current watermark. No hold then expires, so only
+        a close makes the cluster log bad quality after them.
+        """
+        if self._recorder.value_count == self._reported_value_count:
+            return
+        with contextlib.suppress(UnavailableError):
+            if not self._writer.fetch_is_holding():
+                self._progress.needs_current_values = True
+                self._writer.close_source()
+            self._reported_value_count = self._recorder.value_count
 
     async def _run_connection(self) -> None:
         client = await self._create_client()

@@ -59,7 +59,7 @@ class Routing(NamedTuple):
 class RequestProgress:
     """Lets another thread observe and cancel send_until_decided."""
 
-    # Of the current attempt.
+    # Of the current attempt. The caller may choose that of the first.
     url: Optional[str] = None
     # A response had Retry-After.
     is_overloaded: bool = False
@@ -146,8 +146,10 @@ class Transport:
         has_timed_out = False
         rejecting_urls: set[str] = set()
         progress = progress or RequestProgress()
+        first_url = progress.url
         while not progress.is_cancelled:
-            url = progress.url = self._choose_url(preferred_urls)
+            url = progress.url = first_url or self.choose_url(preferred_urls)
+            first_url = None
             retry_after = ""
             is_sent = False
             try:
@@ -260,7 +262,7 @@ class Transport:
     def _get_failure(self, url: str) -> _Failure:
         return self._failures.get(url, _Failure())
 
-    def _choose_url(self, preferred_urls: Sequence[Optional[str]]) -> str:
+    def choose_url(self, preferred_urls: Sequence[Optional[str]]) -> str:
         for url in filter(None, (*preferred_urls, self._default_url)):
             failure_time, is_timeout = self._get_failure(url)
             duration = _TIMEOUT_EJECTION_SECONDS if is_timeout else _EJECTION_SECONDS

@@ -253,6 +253,10 @@ class Writer:
                 return parse_time(source["watermark"])
         return None
 
+    def close_source(self) -> None:
+        """Starts an outage of this source's sensors, but keeps the writer open."""
+        self._client.close_source(self._source)
+
     def flush_unless_late(self) -> Optional[int]:
         """Like flush, but waits for no late reading, and raises no RefusedError.
 

@@ -333,6 +333,24 @@ def test_unchanged_tags_are_observed_after_a_lost_hold(create_site):
         assert "undecided" in bridge.communicate(timeout=60)[1]
 
 
+def test_server_that_is_lost_before_the_first_watermark_is_an_outage(create_site):
+    site = create_site(1, "fault", max_hold="1s")
+    start = site.cluster.get_commit_point()
+    progress_file = site.directory / "state/plc.opcua-progress"
+    is_link_repaired = False
+
+    def drop_after_first_message(data):
+        has_stored = '"next_number": 2,' in progress_file.read_text()
+        return b"" if has_stored and not is_link_repaired else data
+
+    with start_proxy(f"opc.tcp://127.0.0.1:{site.port}") as proxy:
+        proxy.filter_bytes = drop_after_first_message
+        site.start_bridge("--server", proxy.url.replace("http", "opc.tcp"))
+        wait_until(lambda: site.list_values("fault", start) == [0, None])
+        is_link_repaired = True
+        wait_until(lambda: site.list_values("fault", start)[-1] == 0)
+
+
 def test_units():
     """They need asyncua, which the interpreter of pytest lacks."""
     subprocess.run(

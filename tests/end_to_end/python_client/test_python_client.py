@@ -34,6 +34,8 @@ def cluster(start_module_cluster):
 @pytest.fixture
 def client(cluster):
     with twinwarp.Client(cluster.url) as client:
+        # The outage marks of the previous test's closes precede this time.
+        client.wait_for_commit(time.time_ns())
         yield client
 
 
@@ -44,14 +46,13 @@ def write_series(writer, count):
 
 def assert_stored_once(client, readings):
     client.wait_for_commit(readings[-1].time)
-    stored = client.iterate_readings(readings[0].time - 1, readings[-1].time)
-    # The closes of this writer and of earlier ones mark the KPI sensors.
-    marks = [("weld.fault", None), ("weld.body", None)]
-    assert readings == [
-        x
-        for x in stored
-        if x.sequence < MIN_OUTAGE_SEQUENCE or (x.sensor, x.value) not in marks
-    ]
+    stored = list(client.iterate_readings(readings[0].time - 1, readings[-1].time))
+    # The close may mark each KPI sensor of this writer, after its last reading.
+    for sensor in {"weld.fault", "weld.body"} & {x.sensor for x in readings}:
+        last = [x for x in stored if x.sensor == sensor][-1]
+        if last.sequence >= MIN_OUTAGE_SEQUENCE and last.value is None:
+            stored.remove(last)
+    assert stored == readings
 
 
 def test_written_readings_are_in_committed_queries(cluster, client):

@@ -128,13 +128,23 @@ def test_routing_refresh_does_not_block_readings(nodes, monkeypatch):
     assert {x["value"] for x in list_readings(nodes)} == {1}
 
 
-def test_standby_gets_the_request_of_a_paused_primary(nodes, monkeypatch):
+@pytest.mark.parametrize("thread_delay", [0, 0.2])
+def test_standby_gets_the_request_of_a_paused_primary(nodes, monkeypatch, thread_delay):
     monkeypatch.setattr(twinwarp.hedging, "_HEDGE_DELAYS_SECONDS", (0.025, 600))
     monkeypatch.setattr(twinwarp.hedging, "_MIN_ATTEMPT_TIMEOUT_SECONDS", 600)
     monkeypatch.setattr(twinwarp.hedging, "_MAX_ATTEMPT_TIMEOUT_SECONDS", 600)
     with create_writer(nodes, flush_interval=600) as writer:
         for node in nodes[:2]:
             pause_node(node, "/v1/readings")
+        send_request = twinwarp.transport.Transport.send_until_decided
+
+        def send_after_delay(*arguments, **options):
+            time.sleep(thread_delay)
+            return send_request(*arguments, **options)
+
+        monkeypatch.setattr(
+            twinwarp.transport.Transport, "send_until_decided", send_after_delay
+        )
         writer.write("s", 1)
         writer.flush()
 
