@@ -26,6 +26,8 @@ class HoldEnd:
     end: int
     # The base name of each sensor of the source, with the time of its first use.
     sensors: dict[str, int]
+    # Unlike a close, an expiry also marks the sensors whose source is unknown.
+    is_expiry: bool = False
 
 
 def _map_source_sensors(writes: Writes) -> dict[str, dict[str, int]]:
@@ -56,7 +58,7 @@ def _list_hold_ends(
         requests = [x for x in requests if x.request.get("source") == source]
         for earlier, later in itertools.pairwise(requests + deletions[source]):
             if later.end - earlier.start >= max_hold:
-                yield HoldEnd(earlier.start, later.end, sensors[source])
+                yield HoldEnd(earlier.start, later.end, sensors[source], True)
     for interval in record.get_notes("stopped_feed"):
         yield HoldEnd(interval["start"], interval["end"], history.foreign_sensors)
 
@@ -76,6 +78,7 @@ def check_outage_marks(
             # The marks are stored before a later time is committed.
             reports.get_report_time(hold_end.end + _MAX_LEAD) + _MAX_LEAD,
             hold_end.sensors,
+            unbound_sensors if hold_end.is_expiry else set(),
         )
         for hold_end in _list_hold_ends(record, writes, history)
     ]
@@ -85,7 +88,7 @@ def check_outage_marks(
             yield f"outage mark {identity}={value} is no bad quality of a KPI sensor"
         elif not any(
             after < time <= through
-            and (sensors.get(sensor, math.inf) < through or sensor in unbound_sensors)
-            for after, through, sensors in intervals
+            and (sensors.get(sensor, math.inf) < through or sensor in unbound)
+            for after, through, sensors, unbound in intervals
         ):
             yield f"history has the outage mark {identity}, but no hold of it ended"

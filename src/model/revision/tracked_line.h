@@ -69,7 +69,7 @@ class TrackedLine {
                    is_faultless ? 4 : 12);
     if (has_sensor("in.body_id")) {
       // Only a later reader reveals the queue of a source's outage.
-      if (is_faultless || has_sensor("out.body_id") ||
+      if (!faulty_gates_.contains("in.body_id") || has_later_reader() ||
           actual.present > expected.present)
         compare_values("present", actual.present, expected.present, 8);
       if (is_faultless)
@@ -114,6 +114,12 @@ class TrackedLine {
   }
   bool has_sensor(const std::string& name) const {
     return sensor_names_.contains(name);
+  }
+
+  bool has_later_reader() const {
+    return std::ranges::any_of(sensor_names_, [](const std::string& name) {
+      return name.ends_with(".body_id") && name != "in.body_id";
+    });
   }
 
   Json draw_station(std::string_view name) {
@@ -255,8 +261,10 @@ class TrackedLine {
     for (const std::string& name : gates) {
       if (fault_ != SensorFault::kNone &&
           (name == failed_gate ||
-           (fault_ != SensorFault::kSilence && draw_flag(50))))
+           (fault_ != SensorFault::kSilence && draw_flag(50)))) {
         insert_fault(readings_[name]);
+        faulty_gates_.insert(name);
+      }
     }
     if (fault_ >= SensorFault::kEdit) {
       run_twin_until(kReplacementTime);
@@ -281,6 +289,7 @@ class TrackedLine {
   std::mt19937_64 random_;
   const SensorFault fault_;
   std::set<std::string> sensor_names_;
+  std::set<std::string> faulty_gates_;
   EditedPlant twin_;
   std::shared_ptr<const PlantDefinition> true_plant_;
   Snapshot true_snapshot_;

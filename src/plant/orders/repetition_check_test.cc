@@ -207,6 +207,21 @@ TEST(ReusedJobNumberTest, SourceWithAReaderSuppliesTheNextCycle) {
   }
 }
 
+TEST(ReusedJobNumberTest, EventReaderSuppliesOneIdInConsecutiveCycles) {
+  TestPlant plant(format_plant_file(
+      R"({"name":"in","type":"source","interval":"1s","next":"out"},
+         {"name":"out","type":"sink"})",
+      R"({"name":"in.id","object":"in","kind":"body_id","mode":"event"})"));
+  for (const int cycle : {0, 1}) {
+    const Duration time = cycle * kHour;
+    plant.run_until(time).add_changes(fmt::format(
+        R"({{"orders":[{{"id":"J1","sequence":1,"sequence_cycle":{}}}]}})",
+        cycle));
+    plant.add_reading(time + kSecond, "in.id", "J1");
+    EXPECT_EQ(plant.run_until(time + kMinute).get_totals().shipped, cycle + 1);
+  }
+}
+
 // A larger plant remembers more departures than a cycle has.
 TEST(ReusedJobNumberTest, DepartureOfTheLastCycleCompletesNoOrder) {
   std::string objects =

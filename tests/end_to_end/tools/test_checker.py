@@ -465,6 +465,7 @@ def test_edit_of_a_capacity_replaces_its_live_change(
         ("stopped_feed", {}, True),
         ("", {}, False),
         ("other_deletion", {}, False),
+        ("other_deletion upgraded", {}, False),
         ("silence", {}, False),
         ("deletion", {"time": 18 * SECOND}, False),
         ("deletion", {"time": 28 * SECOND}, False),
@@ -493,6 +494,8 @@ def test_accepts_outage_mark_only_at_the_end_of_its_hold(
     if "lapse" in ends or "silence" in ends:
         run["return"] = create_write(22, create_reading(11, 1.5), "duplicates")
         run["return"].request["source"] = "plc"
+    if "upgraded" in ends:
+        run["upgraded"] = create_exchange(12, "upgraded", None, 0)
     if "lapse" in ends:
         run["lapse"] = create_exchange(0, "lapsing_source", "plc", 0)
     if "stopped_feed" in ends:
