@@ -25,7 +25,11 @@ ReadingSet OutagePlanner::take_due_outages(const pb::Directive::Wave& wave,
   // One scan of the sensors serves one loss of each source.
   std::map<std::string, const pb::SourceLoss*> new_losses;
   for (const pb::SourceLoss& loss : wave.losses()) {
-    if (!losses_.try_emplace(get_loss_id(loss), loss).second) continue;
+    const auto [entry, is_new] = losses_.try_emplace(get_loss_id(loss), loss);
+    if (!is_new) continue;
+    // A wrong clock's watermark would stay recent, and so hide an equal loss.
+    if (!loss.is_close() && loss.watermark() > max_watermark)
+      entry->second.set_watermark(max_watermark);
     if (new_losses.contains(loss.source()))
       plan_outages(std::exchange(new_losses, {}), closed_time, max_watermark);
     new_losses[loss.source()] = &loss;
@@ -48,9 +52,7 @@ ReadingSet OutagePlanner::take_due_outages(const pb::Directive::Wave& wave,
                 [&](const auto& entry) { return take_outage(entry.second); });
   std::erase_if(losses_, [&](const auto& entry) {
     return !announced_ids.contains(entry.first) &&
-           std::min<Time>(entry.second.watermark(), closed_time) +
-                   kCurrentSourceLag <
-               closed_time;
+           entry.second.watermark() + kCurrentSourceLag < closed_time;
   });
   return due;
 }

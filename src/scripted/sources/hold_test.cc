@@ -288,6 +288,18 @@ TEST_F(HoldTest, StatusListsSourcesWhoseClocksAreAnHourOff) {
   EXPECT_TRUE(read_status(0).healthy());
 }
 
+TEST_F(HoldTest, EachHoldThatEndsWithTheHighestWatermarkIsLogged) {
+  ScriptedCluster& cluster = start_cluster();
+  for (int count = 1; count <= 2; ++count) {
+    send_gate_reading();
+    ASSERT_TRUE(
+        write_batch(2, {.source = "gateway", .watermark = kMaxTime}).ok());
+    cluster.run_for(20 * kSecond);
+    ASSERT_EQ(read_source_state(), "wrong_clock");
+    EXPECT_EQ(count_outages(), count);
+  }
+}
+
 TEST_F(HoldTest, ALostHoldIsLoggedOnceAfterARestartOfAllNodes) {
   ScriptedCluster& cluster = start_cluster();
   send_gate_reading();
