@@ -9,3 +9,4 @@
 - **Fixed since.** A correction was listed only in the response to the first attempt, which may be lost. The primary now searches its tail and checkpoint
   for the resends of each duplicate; see `ARetryListsTheCorrectionOfItsFirstAttempt`. It does not decode sealed segments for that,
   so a retry omits a correction that is sealed together with a later reading of its sensor. History has it in any case.
+  [Three further causes](feed_misses_resends_of_late_readings.md) concerned late readings.

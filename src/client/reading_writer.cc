@@ -80,7 +80,9 @@ void ReadingWriter::send_watermark_ahead() {
     std::ranges::copy_if(request.readings, std::back_inserter(readings),
                          is_timely);
   std::ranges::copy(buffer_, std::back_inserter(readings));
-  ClientRequest message = create_message(readings, watermark_);
+  // Its response is ignored, so only the rounds may cause resends.
+  ClientRequest message =
+      create_message(readings, watermark_, /*resends_late_states=*/false);
   mark_as_copy(message);
   watermark_request_ =
       client_.send_to_primary(last_endpoint_, std::move(message),
@@ -208,12 +210,12 @@ void ReadingWriter::partition_by_primary(
 }
 
 ClientRequest ReadingWriter::create_message(
-    std::span<const OutgoingReading> readings,
-    std::optional<Time> watermark) const {
+    std::span<const OutgoingReading> readings, std::optional<Time> watermark,
+    bool resends_late_states) const {
   ClientRequest message{
       .method = "POST",
       .target = "/v1/readings",
-      .body = encode_batch(source_, watermark, resends_late_states_, readings),
+      .body = encode_batch(source_, watermark, resends_late_states, readings),
       .allows_compression = true};
   if (watermark_) {
     // The commit point may wait for the watermark, however new the readings
@@ -236,7 +238,8 @@ void ReadingWriter::send_request(Request& request,
   const bool is_last = part.size() == rest.size();
   request.pending = client_.send_to_primary(
       request.endpoint,
-      create_message(part, is_last ? watermark : std::nullopt),
+      create_message(part, is_last ? watermark : std::nullopt,
+                     resends_late_states_),
       [this, &request, part, is_last, watermark,
        start_time = std::chrono::steady_clock::now()](
           const absl::StatusOr<ClientResponse>& response) {
@@ -267,6 +270,8 @@ void ReadingWriter::adapt_round_size() {
 void ReadingWriter::finish_round() {
   if (status_.ok()) decided_watermark_ = sent_watermark_;
   watermark_request_.reset();
+  if (unarchived_readings_.empty() && sorted_count_ == 0)
+    reported_resends_.clear();
   adapt_round_size();
   if (is_round_due()) return start_round();
   if (!is_idle()) return;
@@ -305,16 +310,22 @@ absl::Status ReadingWriter::handle_response(
         const absl::StatusOr<Time> time = parse_time_json(resend["time"]);
         is_valid &= index < readings.size() && time.ok();
         if (!is_valid) break;
-        // The response to the next attempt lists it again.
-        if (std::ranges::binary_search(unarchived_indexes, index)) continue;
+        const auto sequence =
+            static_cast<std::uint32_t>(std::uint64_t(resend["sequence"]));
+        const std::tuple<Time, std::uint32_t, std::string> identity(
+            *time, sequence, readings[index].reading.sensor);
+        const bool is_reported =
+            std::ranges::binary_search(unarchived_indexes, index)
+                ? !reported_resends_.insert(identity).second
+                : reported_resends_.erase(identity) > 0;
+        if (is_reported) continue;
         NamedReading& reading =
             result.resends.emplace_back(readings[index]).reading;
         if (reading.value.get_type() == Value::Type::kBadQuality) {
           reading.value = reading.value.with_original_time(reading.time);
         }
         reading.time = *time;
-        reading.sequence =
-            static_cast<std::uint32_t>(std::uint64_t(resend["sequence"]));
+        reading.sequence = sequence;
       }
     }
   } catch (const simdjson::simdjson_error&) {

@@ -6,8 +6,10 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <set>
 #include <span>
 #include <string>
+#include <tuple>
 #include <vector>
 
 #include "base/lifetime.h"
@@ -127,7 +129,8 @@ class ReadingWriter {
   std::vector<OutgoingReading> take_oldest_readings();
   void partition_by_primary(std::vector<OutgoingReading> readings);
   ClientRequest create_message(std::span<const OutgoingReading> readings,
-                               std::optional<Time> watermark) const;
+                               std::optional<Time> watermark,
+                               bool resends_late_states) const;
   void send_request(Request& request, std::optional<Time> watermark);
   absl::Status handle_response(std::span<const OutgoingReading> readings,
                                const ClientResponse& response,
@@ -149,6 +152,9 @@ class ReadingWriter {
   std::size_t sorted_count_ = 0;
   // They get only the room in a round that `buffer_` leaves.
   std::deque<OutgoingReading> unarchived_readings_;
+  // The time, sequence and sensor of their reported resends, which the response
+  // to a retry may list again.
+  std::set<std::tuple<Time, std::uint32_t, std::string>> reported_resends_;
   // Whether `retry_timer_` is running.
   bool is_retry_delayed_ = false;
   boost::asio::steady_timer retry_timer_{client_.get_io_context()};

@@ -124,6 +124,7 @@ class ReadingWriterTest : public testing::Test {
     const json body = json::parse(request.body());
     if (body.value("watermark", kMaxTime) < min_answered_watermark)
       return std::nullopt;
+    last_answered_body = body;
     for (const json& reading : body["readings"]) {
       EXPECT_LE(std::stoll(std::string(request["Twinwarp-Oldest-Time"])),
                 reading["time"].get<Time>());
@@ -169,6 +170,7 @@ class ReadingWriterTest : public testing::Test {
   Duration retry_after = 0;
   std::size_t max_body_bytes = 16 << 20;
   std::vector<std::string> copy_headers;
+  json last_answered_body;
   Time min_answered_watermark = kMinTime;
   std::mt19937 random{1};
   std::set<Time> undelivered_times;
@@ -280,6 +282,7 @@ TEST_F(ReadingWriterTest, AnOverdueRoundDoesNotDelayTheNextWatermark) {
     writer->add_reading({{.sensor = "s1", .time = time}});
     writer->flush_readings(time);
   };
+  writer->enable_resending();
   min_answered_watermark = 2;
   choose_status = [](int /*node*/) { return 200; };
   flush_reading(1);
@@ -294,6 +297,8 @@ TEST_F(ReadingWriterTest, AnOverdueRoundDoesNotDelayTheNextWatermark) {
 
   EXPECT_THAT(undelivered_times, testing::IsEmpty());
   EXPECT_EQ(decided_count, 0);
+  // The writer ignores that response, and so would not report its resends.
+  EXPECT_FALSE(last_answered_body.contains("resend_late"));
 }
 
 TEST_F(ReadingWriterTest, WatermarkNeverPassesAnUndeliveredReading) {
@@ -445,6 +450,40 @@ TEST(LateReadingTest, IsSentUntilItIsArchivedAndReportedOnce) {
   EXPECT_THAT(refused_times, testing::ElementsAre(2, 1));
   ASSERT_EQ(bodies.size(), 3);
   EXPECT_EQ(bodies[1]["watermark"], 20);
+}
+
+TEST(LateReadingTest, ResendIsReportedOnceWhicheverResponsesListIt) {
+  boost::asio::io_context io_context;
+  int request_count = 0;
+  const MockNode node(io_context, [&](const auto& /*request*/) {
+    const bool is_retry = ++request_count > 1;
+    json body = {{"accepted", 0}, {"duplicates", 0}};
+    for (const int index : {0, 1}) {
+      body["refused"].push_back({{"index", index},
+                                 {"code", "too_late"},
+                                 {"message", ""},
+                                 {"archived", is_retry}});
+      // A retry does not list a resend in a sealed segment.
+      if (is_retry && index == 0) continue;
+      body["resent"].push_back(
+          {{"index", index}, {"time", 10 + index}, {"sequence", 0}});
+    }
+    return ClientResponse{422, body.dump()};
+  });
+  ClusterClient client(io_context,
+                       {.urls = {node.get_url()}, .hedge_delay = kMinute});
+  std::vector<Time> resend_times;
+  ReadingWriter writer(client, "test", [&](const WriteResult& result) {
+    for (const OutgoingReading& resend : result.resends)
+      resend_times.push_back(resend.reading.time);
+  });
+  for (const Time time : {1, 2})
+    writer.add_reading({{.sensor = "s", .time = time}});
+  writer.flush_readings(std::nullopt);
+
+  while (!writer.is_idle()) io_context.run_one();
+
+  EXPECT_THAT(resend_times, testing::ElementsAre(10, 11));
 }
 
 TEST_F(ReadingWriterTest, SplitsRequestsThatAProxyRefusesAsTooLarge) {

@@ -436,9 +436,13 @@ void PrimaryAdmission::report_stored_resends(
   if (request.origin) return;
   std::map<LpIndex, std::vector<std::uint32_t>> lp_indexes;
   for (std::uint32_t index = 0; index < readings.size(); ++index) {
-    if (request.admissions[index] == Admission::kDuplicate)
+    const Admission admission = request.admissions[index];
+    if (admission == Admission::kDuplicate ||
+        (admission == Admission::kTooLate &&
+         request.resend_options.resends_late_states)) {
       lp_indexes[context_.model.get_sensor_lp(readings[index].sensor)]
           .push_back(index);
+    }
   }
   if (lp_indexes.empty()) return;
   std::set<std::tuple<SensorIndex, Time, std::uint32_t>> reported;

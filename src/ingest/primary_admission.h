@@ -130,7 +130,7 @@ class PrimaryAdmission {
   // Returns whether `request` has candidates or resends. Requires: its refusals
   // are final.
   bool store_resends(Request& request);
-  // Adds the stored resends of the duplicates among `readings` to `request`,
+  // Adds the stored resends of the duplicate and late `readings` to `request`,
   // since the reply to an earlier attempt may have been lost.
   void report_stored_resends(Request& request,
                              std::span<const Reading> readings) const;

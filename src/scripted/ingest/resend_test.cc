@@ -97,6 +97,23 @@ TEST_F(ResendTest, ARetryListsTheCorrectionOfItsFirstAttempt) {
   }
 }
 
+TEST_F(ResendTest, ARetryWithANewerLateReadingListsBothResends) {
+  start_cluster();
+  const Time time = read_commit_point(0).value();
+  const Resend first = write_number(time - 1, 1).resends.at(0);
+  IngestBatch batch = create_batch(time - 1, Value::from_number(1));
+  batch.readings.push_back({time, 1, 0, Value::from_number(2)});
+
+  const IngestResult retry = write_batch(0, batch).value();
+
+  ASSERT_EQ(retry.resends.size(), 2);
+  const auto repeated = std::ranges::find(retry.resends, 0U, &Resend::index);
+  ASSERT_NE(repeated, retry.resends.end());
+  EXPECT_EQ(repeated->time, first.time);
+  EXPECT_EQ(repeated->sequence, first.sequence);
+  EXPECT_EQ(list_values().size(), 2);
+}
+
 TEST_F(ResendTest, NoCorrectionTakesTheIdentityOfAHighSequence) {
   constexpr std::uint32_t kSequence = 4'290'000'000;
   const Time time = start_cluster().get_time() + kSecond;
