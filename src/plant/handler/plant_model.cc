@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "base/flatten.h"
 #include "kernel/event_loop.h"
 #include "plant/changes/overrides.h"
 #include "plant/changes/removal.h"
@@ -199,7 +200,7 @@ bool is_stale_timer(const Event& event, MessageKind kind, const Core& core) {
 }
 
 // Inlining pays; see journal/plant-handler-speed.md.
-[[gnu::flatten, gnu::noinline]] void handle_general_event(
+TWINWARP_FLATTEN [[gnu::noinline]] void handle_general_event(
     const PlantModel& model, const Event& event, EventContext& context) {
   if (event.is_reading()) {
     return handle_reading(model, convert_to_reading(event), context);
@@ -253,7 +254,7 @@ class EventDispatcher {
     return *std::launder(reinterpret_cast<const Message*>(&event.payload));
   }
 
-  [[gnu::flatten, gnu::noinline]] static void handle_special_event(
+  TWINWARP_FLATTEN [[gnu::noinline]] static void handle_special_event(
       EventDispatcher dispatcher, const Event& event,
       const ObjectSummary& summary) {
     using enum MessageKind;
@@ -347,13 +348,13 @@ void PlantModel::initialize_object(EventContext& context) const {
   step.send_message(step.get_index(), 1, {.kind = MessageKind::kTimer});
 }
 
-[[gnu::flatten]] void PlantModel::handle_event(const Event& event,
+TWINWARP_FLATTEN void PlantModel::handle_event(const Event& event,
                                                EventContext& context) const {
   std::optional<Step> general_step;
   EventDispatcher(*this, context, general_step)(event);
 }
 
-[[gnu::flatten]] void PlantModel::handle_events(EventLoop& loop) const {
+TWINWARP_FLATTEN void PlantModel::handle_events(EventLoop& loop) const {
   std::optional<Step> general_step;
   loop.handle_events(EventDispatcher(*this, loop, general_step));
 }

@@ -6,6 +6,7 @@
 
 #include "absl/container/flat_hash_map.h"
 #include "base/cooperative_yield.h"
+#include "base/flatten.h"
 #include "base/record_codec.h"
 #include "plant/flow/area_exits.h"
 #include "plant/flow/ideal_time.h"
@@ -216,7 +217,7 @@ void add_flow(const PlantDefinition& plant, const ObjectDefinition& object,
   share.area.job_count += own.area_exit_count - own.repeated_exit_count;
 }
 
-[[gnu::flatten]] std::optional<ActiveTime> add_object_kpis(
+TWINWARP_FLATTEN std::optional<ActiveTime> add_object_kpis(
     const PlantDefinition& definition, ObjectIndex index,
     std::string_view state, Time time, KpiShareGetter get_share) {
   return add_object_share(definition, index, state, time, get_share, add_flow);

@@ -1,5 +1,6 @@
 """No value of any field or query parameter aborts a node or raises an exception."""
 
+import itertools
 import json
 import time
 from urllib.parse import quote, urlencode
@@ -32,6 +33,8 @@ CHANGES = [
     {"sensor": "booth.fault", "remove": True},
     {"watch": "P0-3"},
 ]
+# Under AddressSanitizer, the variants of one scenario take up to 14 minutes.
+SHARD_COUNT = 4
 STOP = {"object": "booth", "stop_for": "5s"}
 SCENARIOS = [
     {
@@ -103,9 +106,12 @@ def check_scenario(node, request):
     return True
 
 
+@pytest.mark.long_running
+@pytest.mark.parametrize("shard", range(SHARD_COUNT))
 @pytest.mark.parametrize("request_body", SCENARIOS)
-def test_fields_of_a_what_if(node, request_body):
-    assert sum(check_scenario(node, body) for body in list_variants(request_body)) > 0
+def test_fields_of_a_what_if(node, request_body, shard):
+    bodies = itertools.islice(list_variants(request_body), shard, None, SHARD_COUNT)
+    assert sum(check_scenario(node, body) for body in bodies) > 0
 
 
 @pytest.mark.parametrize("change", CHANGES)
