@@ -26,6 +26,7 @@ void run_verify(const VerifyOptions& options) {
                                    {"cluster_digest", result.cluster_digest},
                                    {"replay_digest", result.replay_digest},
                                    {"reading_count", result.reading_count},
+                                   {"resend_count", result.resend_count},
                                    {"event_count", result.event_count}};
     fmt::print("{}\n", report.dump());
   } else if (is_equal) {

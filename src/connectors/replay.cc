@@ -10,6 +10,7 @@
 
 #include "absl/cleanup/cleanup.h"
 #include "base/record_codec.h"
+#include "client/blocking_retry.h"
 #include "cluster/version_history.h"
 #include "history/codec.h"
 #include "kernel/sequential_engine.h"
@@ -28,13 +29,29 @@ constexpr Duration kMinPartLength = 2 * kMinute;
 // Over all threads, each of which has the whole plant's state.
 constexpr std::size_t kMaxReplayedObjectCount = 1'000'000;
 constexpr std::size_t kMaxExportBufferCount = 500'000;
+// For a request that gets 503, as in a recovery or beside other queries.
+constexpr Duration kRetryTimeout = 20 * kSecond;
+constexpr RetryPolicy kRetryPolicy{50 * kMillisecond, kSecond};
 
 absl::StatusOr<std::string> fetch_body(HttpClient& client,
                                        const std::string& target) {
-  TWINWARP_ASSIGN_OR_RETURN(ClientResponse response,
-                            client.send_request("GET", target));
-  TWINWARP_RETURN_IF_ERROR(convert_to_status(response));
-  return std::move(response.body);
+  absl::StatusOr<ClientResponse> response;
+  retry_until_done(kRetryPolicy, kRetryTimeout, [&] {
+    response = client.send_request("GET", target);
+    return !response.ok() || !absl::IsUnavailable(convert_to_status(*response));
+  });
+  TWINWARP_RETURN_IF_ERROR(response.status());
+  TWINWARP_RETURN_IF_ERROR(convert_to_status(*response));
+  return std::move(response->body);
+}
+
+absl::StatusOr<nlohmann::json> fetch_json(HttpClient& client,
+                                          const std::string& target) {
+  TWINWARP_ASSIGN_OR_RETURN(const std::string body, fetch_body(client, target));
+  auto document = nlohmann::json::parse(body, nullptr, false);
+  if (document.is_object()) return document;
+  return absl::InternalError(
+      fmt::format("the response to GET {} is not a JSON object", target));
 }
 
 absl::StatusOr<Time> parse_time_field(const nlohmann::json& object,
@@ -121,15 +138,22 @@ absl::Status read_buffered_export(HttpClient& client, RequestLimiter& limiter,
                                   Time from, Time to,
                                   const ReadingConsumer& consume) {
   std::vector<Reading> buffer;
+  bool has_consumed = false;
   const auto append_readings = [&](std::span<const Reading> readings) {
     buffer.insert(buffer.end(), readings.begin(), readings.end());
-    return buffer.size() < kMaxExportBufferCount
-               ? absl::OkStatus()
-               : consume(std::exchange(buffer, {}));
+    if (buffer.size() < kMaxExportBufferCount) return absl::OkStatus();
+    has_consumed = true;
+    return consume(std::exchange(buffer, {}));
   };
-  TWINWARP_RETURN_IF_ERROR(limiter.run_request([&] {
-    return stream_export(client, "/v1/readings", from, to, append_readings);
-  }));
+  absl::Status status;
+  retry_until_done(kRetryPolicy, kRetryTimeout, [&] {
+    buffer.clear();
+    status = limiter.run_request([&] {
+      return stream_export(client, "/v1/readings", from, to, append_readings);
+    });
+    return has_consumed || !absl::IsUnavailable(status);
+  });
+  TWINWARP_RETURN_IF_ERROR(status);
   return consume(buffer);
 }
 
@@ -138,6 +162,7 @@ struct ReplayedPart {
   std::string start_digest;
   std::string end_digest;
   std::uint64_t reading_count = 0;
+  std::uint64_t resend_count = 0;
   std::uint64_t event_count = 0;
 };
 
@@ -158,6 +183,7 @@ absl::StatusOr<ReplayedPart> replay_part(const ClientOptions& options,
                           std::ref(limiter))));
   part.end_digest = format_digest(compute_digest(replay.get_snapshot()));
   part.reading_count = replay.get_reading_count();
+  part.resend_count = replay.get_resend_count();
   part.event_count = replay.get_event_count();
   return part;
 }
@@ -224,7 +250,7 @@ absl::Status stream_export(HttpClient& client, std::string_view route,
 
 absl::StatusOr<Replay> Replay::start_at(HttpClient& client, Time time) {
   TWINWARP_ASSIGN_OR_RETURN(const auto status,
-                            client.request_json("GET", "/v1/status"));
+                            fetch_json(client, "/v1/status"));
   TWINWARP_ASSIGN_OR_RETURN(pb::Genesis genesis,
                             fetch_revisions(client, status));
   return start_at(client, std::move(genesis), time);
@@ -294,7 +320,10 @@ absl::Status Replay::run_version_until(Time time,
           fmt::format("the exported reading with time={} is out of order",
                       format_time(readings.front().time)));
     }
-    for (const Reading& reading : readings) engine.add_reading(reading);
+    for (const Reading& reading : readings) {
+      engine.add_reading(reading);
+      if (reading.value.is_resent()) ++resend_count_;
+    }
     // More readings may follow with the last one's time.
     engine.run_until(readings.back().time - 1);
     reading_count_ += readings.size();
@@ -316,8 +345,8 @@ absl::StatusOr<ReplayResult> replay_history(const ClientOptions& options,
   HttpClient client(options);
   TWINWARP_ASSIGN_OR_RETURN(
       const auto summary,
-      client.request_json(
-          "GET", interval.to ? fmt::format("/v1/summary?at={}", *interval.to)
+      fetch_json(client, interval.to
+                             ? fmt::format("/v1/summary?at={}", *interval.to)
                              : "/v1/summary"));
   ReplayResult result{.cluster_digest = summary.value("digest", "")};
   TWINWARP_ASSIGN_OR_RETURN(result.time, parse_time_field(summary, "time"));
@@ -328,7 +357,7 @@ absl::StatusOr<ReplayResult> replay_history(const ClientOptions& options,
   }
 
   TWINWARP_ASSIGN_OR_RETURN(const auto status,
-                            client.request_json("GET", "/v1/status"));
+                            fetch_json(client, "/v1/status"));
   // A node that has answered a query knows every switch before its time.
   TWINWARP_ASSIGN_OR_RETURN(const pb::Genesis genesis,
                             fetch_revisions(client, status));
@@ -353,6 +382,7 @@ absl::StatusOr<ReplayResult> replay_history(const ClientOptions& options,
   for (auto part = parts.begin(); part != parts.end(); ++part) {
     result.replay_digest = part->end_digest;
     result.reading_count += part->reading_count;
+    result.resend_count += part->resend_count;
     result.event_count += part->event_count;
     if (part + 1 != parts.end() && part[1].start_digest != part->end_digest) {
       result.time = part->end_time;

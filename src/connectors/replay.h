@@ -54,6 +54,7 @@ class Replay {
   const PlantVersion& get_plant() const;
   const Snapshot& get_snapshot() const { return snapshot_; }
   std::uint64_t get_reading_count() const { return reading_count_; }
+  std::uint64_t get_resend_count() const { return resend_count_; }
   std::uint64_t get_event_count() const { return event_count_; }
 
  private:
@@ -64,6 +65,7 @@ class Replay {
   PartitionedModel model_;
   Snapshot snapshot_;
   std::uint64_t reading_count_ = 0;
+  std::uint64_t resend_count_ = 0;
   std::uint64_t event_count_ = 0;
 };
 
@@ -84,6 +86,8 @@ struct ReplayResult {
   std::string cluster_digest;
   std::string replay_digest;
   std::uint64_t reading_count = 0;
+  // Included in reading_count.
+  std::uint64_t resend_count = 0;
   std::uint64_t event_count = 0;
 };
 

@@ -30,15 +30,25 @@ def serve_history_without_a_reading(cluster):
     """Yields the URL of a proxy that omits the first exported reading."""
     first_time = parse_time(export_readings(cluster)[0]["time"])
 
+    def answer_request(path):
+        interval = re.match(r"/v1/readings\?from=(\d+)&to=(\d+)", path)
+        if interval and int(interval[1]) < first_time:
+            begin = min(first_time, int(interval[2]))
+            path = path.replace(f"from={interval[1]}", f"from={begin}")
+        return 200, cluster.send_until_decided("GET", path).body
+
+    with serve_requests(answer_request) as url:
+        yield url
+
+
+@contextlib.contextmanager
+def serve_requests(answer_request):
+    """Yields a URL; `answer_request` maps a path to a status and a body."""
+
     class Handler(http.server.BaseHTTPRequestHandler):
         def do_GET(self):
-            path = self.path
-            interval = re.match(r"/v1/readings\?from=(\d+)&to=(\d+)", path)
-            if interval and int(interval[1]) < first_time:
-                begin = min(first_time, int(interval[2]))
-                path = path.replace(f"from={interval[1]}", f"from={begin}")
-            body = cluster.send_until_decided("GET", path).body
-            self.send_response(200)
+            status, body = answer_request(self.path)
+            self.send_response(status)
             self.send_header("Content-Length", len(body))
             self.end_headers()
             self.wfile.write(body)
@@ -59,6 +69,7 @@ def test_verify_replays_all_history_or_an_interval(fed_cluster, thread_count):
     assert len(times) > 1000 and times == sorted(times)
     assert whole["cluster_digest"] == whole["replay_digest"]
     assert whole["reading_count"] == len(times)
+    assert whole["resend_count"] == sum("original_time" in x for x in readings)
 
     start, end = times[100], times[-100]
     part = run_twinwarp_json(
@@ -78,6 +89,23 @@ def test_verify_exits_with_1_if_a_reading_is_missing(fed_cluster, thread_count):
     report = json.loads(result.stdout)
     assert result.returncode == 1
     assert report["cluster_digest"] != report["replay_digest"]
+
+
+def test_verify_repeats_each_request_after_a_503(fed_cluster):
+    refused_paths = set()
+
+    def refuse_first_attempt(path):
+        if path in refused_paths:
+            return 200, fed_cluster.send_until_decided("GET", path).body
+        refused_paths.add(path)
+        return 503, b"{}"
+
+    start = export_readings(fed_cluster)[100]["time"]
+    with serve_requests(refuse_first_attempt) as url:
+        report = run_twinwarp_json("verify", "--url", url, "--from", start)
+    assert report["reading_count"] > 0
+    routes = {path.partition("?")[0] for path in refused_paths}
+    assert routes >= {"/v1/summary", "/v1/snapshot", "/v1/readings"}
 
 
 def test_query_prints_the_answer_of_each_route(fed_cluster):
