@@ -13,6 +13,7 @@ import time
 from pathlib import Path
 from typing import Any
 
+from checker.audit import DEFAULT_AUDIT_TIMEOUT
 from checker.fault_schedule import (
     ALL_FAULTS,
     HistoryLostError,
@@ -54,6 +55,10 @@ def parse_options() -> argparse.Namespace:
     )
     parser.add_argument("--ignore-lag", action="store_true", help="for a busy machine")
     parser.add_argument("--skip-verify", action="store_true", help="at a high rate")
+    parser.add_argument(
+        "--audit-timeout", type=float, default=DEFAULT_AUDIT_TIMEOUT, help="in seconds"
+    )
+    parser.add_argument("--verify-parts", type=int, default=1, help="replayed at once")
     parser.add_argument("--check", type=Path, help="only checks this earlier --output")
     return parser.parse_args()
 
@@ -90,7 +95,12 @@ def record_and_check(options: argparse.Namespace) -> dict[str, Any]:
             stack.enter_context(workload)
             record_run(deployment, workload, options)
             print("auditing", file=sys.stderr)
-            workload.run_audit(not options.skip_verify, options.upgrade_from)
+            workload.run_audit(
+                not options.skip_verify,
+                options.upgrade_from,
+                options.audit_timeout,
+                options.verify_parts,
+            )
         return check_record(deployment.directory, not options.ignore_lag)
 
 

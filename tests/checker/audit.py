@@ -1,5 +1,6 @@
 """After the faults: repeats every query and exports the history."""
 
+import contextlib
 import gzip
 import heapq
 import itertools
@@ -7,13 +8,16 @@ import json
 import random
 import shutil
 import tempfile
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 from typing import Any, Iterable, Iterator, Optional
 from urllib.parse import quote
 
 from checker.history import LOST_HOLD_SEQUENCES
 from checker.record import Recorder, RecordingClient
-from harness.client import SECOND, Client, Endpoints, get_time
+from checker.request_pool import RequestPool
+from harness.client import NO_RESPONSE, SECOND, Client, Endpoints, get_time
 from harness.deployment import Deployment
 from harness.faults import FAULTS
 from local_cluster import BINARY, LocalCluster, parse_time, run_twinwarp, wait_until
@@ -23,16 +27,28 @@ _MAX_LEAD = SECOND
 _EXPORT_INTERVAL = 5 * SECOND
 _MAX_EXPORT_COUNT = 200
 _VERIFIED_INTERVAL_COUNT = 6
+# In seconds.
 _COMMAND_TIMEOUT = 1800
+_SCENARIO_TIMEOUT = 600
+DEFAULT_AUDIT_TIMEOUT = 3600
 
 
 class Audit:
-    """Covers the history after `earliest_time`, or all if the plant is given."""
+    """Covers the history after `earliest_time`, or all if the plant is given.
+
+    A step raises TimeoutError if it has work left `timeout` seconds after the start.
+    """
 
     def __init__(
-        self, deployment: Deployment, recorder: Recorder, earliest_time: int
+        self,
+        deployment: Deployment,
+        recorder: Recorder,
+        earliest_time: int,
+        timeout: float = DEFAULT_AUDIT_TIMEOUT,
     ) -> None:
+        self._pool = RequestPool(_list_existing_nodes(deployment.endpoints), timeout)
         self._deployment = deployment
+        self._endpoints = deployment.endpoints
         self._recorder = recorder
         self._client = RecordingClient("audit", recorder, deployment.endpoints)
         self._unrecorded_client = Client(deployment.endpoints)
@@ -56,9 +72,11 @@ class Audit:
         self._client.get_json(f"/v1/summary?at={self._end_time}")
 
     def repeat_queries(self, paths: list[str]) -> None:
-        for path in dict.fromkeys(paths):
-            self._client.select_next_node()
-            self._client.send_until_decided("GET", path)
+        self._pool.run_requests(
+            partial(RecordingClient, "audit", self._recorder, self._endpoints),
+            lambda client, path: client.send_until_decided("GET", path).status,
+            list(dict.fromkeys(paths)),
+        )
 
     def read_first_states(self, objects: Iterable[str]) -> None:
         names = (quote(name, safe="") for name in sorted(objects))
@@ -66,13 +84,22 @@ class Audit:
         self.repeat_queries([f"/v1/objects/{name}?at={time}" for name in names])
 
     def collect_scenarios(self, paths: list[str]) -> None:
-        def has_ended() -> bool:
+        """Waits for all what-ifs together; one that has not ended violates P3."""
+        pending_paths = list(paths)
+
+        def has_ended(path: str) -> bool:
             reply = self._unrecorded_client.send_until_decided("GET", path)
             return reply.json.get("status") not in ("queued", "running")
 
+        def have_all_ended() -> bool:
+            pending_paths[:] = itertools.dropwhile(has_ended, pending_paths)
+            return not pending_paths
+
+        timeout = min(_SCENARIO_TIMEOUT, self._pool.get_remaining_time())
+        with contextlib.suppress(TimeoutError):
+            wait_until(have_all_ended, timeout)
         for path in paths:
-            wait_until(has_ended, 600)
-            self.repeat_queries([path])
+            self._client.send_until_decided("GET", path)
 
     def export_revisions(self) -> None:
         if len(self._revision_times) == 1:
@@ -117,7 +144,11 @@ class Audit:
         start, end = self._start_time, self._end_time
         lines: Iterable[bytes]
         if objects:
-            exports = [self._fetch_readings(start, end, name) for name in objects]
+            exports = self._pool.run_requests(
+                partial(Client, self._endpoints),
+                lambda client, name: _fetch_readings(client, start, end, name),
+                objects,
+            )
             lines = heapq.merge(*exports, key=lambda line: json.loads(line)["time"])
         else:
             lines = self._stream_readings(start, end)
@@ -135,9 +166,22 @@ class Audit:
                 note["unsampled_outage_count"] = len(outages)
         self._recorder.add_note("history", note)
 
-    def verify_history(self) -> None:
-        report = run_verify(self._deployment, self._get_replay_start(), self._end_time)
-        self._recorder.add_note("verify", report)
+    def verify_history(self, part_count: int) -> None:
+        """Replays consecutive parts at once, each through another active node.
+
+        A part starts from the committed state with which the previous one is compared.
+        """
+        start = self._get_replay_start()
+        length = self._end_time - start
+        times = [start + length * x // part_count for x in range(part_count + 1)]
+        nodes = self._unrecorded_client.get_json("/v1/routing")["nodes"]
+        active_nodes = [x["index"] for x in reversed(nodes) if x["state"] == "active"]
+        timeout = self._pool.get_remaining_time()
+        verify_part = partial(run_verify, self._deployment, timeout=timeout)
+        with ThreadPoolExecutor(part_count) as executor:
+            intervals = (times[:-1], times[1:], itertools.cycle(active_nodes))
+            reports = list(executor.map(verify_part, *intervals))
+        self._recorder.add_note("verify", merge_verify_reports(reports))
 
     def verify_intervals(self) -> None:
         generator = random.Random(self._end_time)
@@ -199,16 +243,40 @@ class Audit:
         length = max(_EXPORT_INTERVAL, (end - start) // _MAX_EXPORT_COUNT)
         for after in range(start, end, length):
             through = min(after + length, end)
-            yield from self._fetch_readings(after, through, None)
+            self._unrecorded_client.select_next_node()
+            yield from _fetch_readings(self._unrecorded_client, after, through, None)
 
-    def _fetch_readings(
-        self, after: int, through: int, object_name: Optional[str]
-    ) -> list[bytes]:
-        path = f"/v1/readings?from={after}&to={through}"
-        if object_name:
-            path += "&object=" + quote(object_name, safe="")
-        self._unrecorded_client.select_next_node()
-        return self._unrecorded_client.get_body(path).splitlines(keepends=True)
+
+def _list_existing_nodes(endpoints: Endpoints) -> list[int]:
+    """Omits only a node that is not active and does not respond."""
+
+    def is_present(node: Any) -> bool:
+        client = Client(endpoints, node["index"])
+        return (
+            node["state"] == "active"
+            or client.send_request("GET", "/v1/node").status != NO_RESPONSE
+        )
+
+    nodes = Client(endpoints).get_json("/v1/routing")["nodes"][: len(endpoints.urls)]
+    with ThreadPoolExecutor() as executor:
+        presence = executor.map(is_present, nodes)
+    return list(itertools.compress(range(len(nodes)), presence))
+
+
+def _fetch_readings(
+    client: Client, after: int, through: int, object_name: Optional[str]
+) -> list[bytes]:
+    path = f"/v1/readings?from={after}&to={through}"
+    if object_name:
+        path += "&object=" + quote(object_name, safe="")
+    return client.get_body(path).splitlines(keepends=True)
+
+
+def merge_verify_reports(reports: list[dict[str, Any]]) -> dict[str, Any]:
+    """Returns the first failed report, or else the last, with all parts' counts."""
+    report = next((x for x in reports if x["exit_status"] != 0), reports[-1])
+    names = ("reading_count", "resend_count", "event_count")
+    return report | {name: sum(x.get(name, 0) for x in reports) for name in names}
 
 
 def _select_outages(lines: Iterable[bytes]) -> set[bytes]:
@@ -227,16 +295,22 @@ def run_backup(endpoints: Endpoints, directory: Path, check: bool) -> None:
     )
 
 
-def run_verify(deployment: Deployment, start: int, end: int) -> dict[str, Any]:
+def run_verify(
+    deployment: Deployment,
+    start: int,
+    end: int,
+    node: int = -1,
+    timeout: float = _COMMAND_TIMEOUT,
+) -> dict[str, Any]:
     result = run_twinwarp(
         "verify",
-        f"--url={deployment.endpoints.urls[-1]}",
+        f"--url={deployment.endpoints.urls[node]}",
         *deployment.endpoints.get_credential_options(),
         f"--from={start}",
         f"--at={end}",
         "--json",
         check=False,
-        timeout=_COMMAND_TIMEOUT,
+        timeout=timeout,
     )
     report = json.loads(result.stdout or "{}")
     return {**report, "exit_status": result.returncode, "stderr": result.stderr[-500:]}

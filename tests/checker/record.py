@@ -55,9 +55,10 @@ class Exchange:
 class Recorder:
     """Appends exchanges to the record in `directory`. Thread-safe."""
 
-    def __init__(self, directory: Path) -> None:
+    def __init__(self, directory: Path, extends_record: bool = False) -> None:
         self.history_path = directory / _HISTORY_FILE
-        self._file = gzip.open(directory / _RECORD_FILE, "wt", compresslevel=3)
+        mode = "ab" if extends_record else "wb"
+        self._file = gzip.GzipFile(directory / _RECORD_FILE, mode, compresslevel=3)
         self._lock = threading.Lock()
 
     def close(self) -> None:
@@ -66,7 +67,7 @@ class Recorder:
     def add_exchange(self, exchange: Exchange) -> None:
         line = json.dumps(vars(exchange)) + "\n"
         with self._lock:
-            self._file.write(line)
+            self._file.write(line.encode())
 
     def add_note(self, name: str, content: Any) -> None:
         now = get_time()

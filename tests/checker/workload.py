@@ -2,12 +2,14 @@
 
 import contextlib
 import random
+import sys
+import time
 from functools import partial
 from pathlib import Path
 from typing import Any, Callable, Collection, Iterator, Optional, TypeVar
 
 from checker.access import TokenOperator, export_audit_log
-from checker.audit import Audit, run_backup
+from checker.audit import DEFAULT_AUDIT_TIMEOUT, Audit, run_backup
 from checker.capacity_changes import CapacityWriter
 from checker.comparisons import InventoryWriter, PrecisionPlanner, compare_trends
 from checker.event_feed import EventConsumer, export_events
@@ -131,30 +133,43 @@ class Workload:
     @contextlib.contextmanager
     def run_feed(self, rate: int) -> Iterator[dict[str, Any]]:
         """Adds load from `twinwarp feed`, whose readings are checked by count."""
-        with run_feed(self._deployment.endpoints, rate) as report:
-            yield report
-            self._feed_time = self._client.get_commit_point()
-            stop_time = get_time()
-        self.recorder.add_note("stopped_feed", {"start": stop_time, "end": get_time()})
+        with contextlib.ExitStack() as stack:
+            with run_feed(self._deployment.endpoints, rate) as report:
+                yield report
+                stack.enter_context(self.record_feed_stop())
         self.recorder.add_note("feed", report)
 
+    @contextlib.contextmanager
+    def record_feed_stop(self) -> Iterator[None]:
+        """Requires: a feed closes its sources within this context."""
+        self._feed_time = self._client.get_commit_point()
+        stop_time = get_time()
+        yield
+        self.recorder.add_note("stopped_feed", {"start": stop_time, "end": get_time()})
+
     def run_audit(
-        self, verifies: bool = True, earlier_binary: Optional[Path] = None
+        self,
+        verifies: bool = True,
+        earlier_binary: Optional[Path] = None,
+        timeout: float = DEFAULT_AUDIT_TIMEOUT,
+        verify_part_count: int = 1,
     ) -> None:
         """Requires: the clients have stopped, and all faults have been removed.
 
         `earlier_binary` is the program from which the cluster was upgraded.
         """
-        audit = Audit(self._deployment, self.recorder, self._earliest_time)
+        audit = Audit(self._deployment, self.recorder, self._earliest_time, timeout)
+        self._log_step(f"repeating {len(set(self._asked_paths))} queries")
         audit.repeat_queries(self._asked_paths)
         if self._order_writer:
             for order_id in self._order_writer.list_missing_orders():
                 self.recorder.add_note("missing_order", order_id)
         audit.export_revisions()
-        audit.collect_scenarios(self._scenario_paths)
+        self._log_step("exporting history")
         audit.export_history(sorted(self._sampled_objects), self._feed_time)
         end_time = self._client.get_commit_point()
         client = Client(self._deployment.endpoints)
+        self._log_step("comparing the late archive and trends")
         export_late_readings(client, self.recorder, self._earliest_time, end_time)
         for compare_answers in self._comparison_steps:
             compare_answers(self.recorder)
@@ -164,7 +179,10 @@ class Workload:
         if "tokens" in self._activities:
             export_audit_log(client, self.recorder)
         if verifies:
-            audit.verify_history()
+            self._log_step("verifying")
+            audit.verify_history(verify_part_count)
+        self._log_step(f"waiting for {len(self._scenario_paths)} what-ifs")
+        audit.collect_scenarios(self._scenario_paths)
         if self._deployment.plant and not self._sampled_objects:
             audit.verify_intervals()
             audit.simulate_history(self._deployment.plant, earlier_binary)
@@ -182,6 +200,9 @@ class Workload:
             client = self.create_client("retention")
             floor = (self._earliest_time + end_time) // 2
             shorten_retention(client, self.recorder, floor, self._asked_paths)
+
+    def _log_step(self, description: str) -> None:
+        print(time.strftime("%T"), "audit:", description, file=sys.stderr)
 
     def _fork_generator(self) -> random.Random:
         return random.Random(self._generator.getrandbits(64))

@@ -20,6 +20,8 @@ MILLISECOND = 10**6
 SECOND = 10**9
 # The status of a request that failed or timed out without a response.
 NO_RESPONSE = 0
+# In seconds. A destroyed machine costs a request only this much of its timeout.
+_MAX_CONNECT_TIMEOUT = 5
 
 _WALL_CLOCK_OFFSET = time.time_ns() - time.monotonic_ns()
 
@@ -101,6 +103,10 @@ class Client:
         connection = self._get_connection(node, timeout)
         start = get_time()
         try:
+            if not connection.sock:
+                connection.timeout = min(timeout, _MAX_CONNECT_TIMEOUT)
+                connection.connect()
+                connection.sock.settimeout(timeout)
             connection.request(method, path, payload, self._headers | headers)
             response = connection.getresponse()
             reply = Reply(node, response.status, response.read(), start, get_time())
@@ -119,6 +125,10 @@ class Client:
         with contextlib.closing(self._get_connection(self.node, timeout)) as connection:
             connection.request("GET", path, headers=self._headers)
             yield connection.getresponse()
+
+    def close_connections(self) -> None:
+        for connection in self._connections.values():
+            connection.close()
 
     def select_next_node(self) -> None:
         self.node = (self.node + 1) % len(self.urls)
