@@ -5,10 +5,11 @@ import contextlib
 import json
 import os
 import signal
+import socket
 import subprocess
 import threading
 from pathlib import Path
-from typing import Iterator, Optional
+from typing import Collection, Iterator, Optional
 from urllib.parse import urlsplit
 
 from harness.faulty_cluster import FaultyCluster
@@ -19,9 +20,14 @@ _TABLE = "table ip twinwarp_cut"
 
 
 @contextlib.contextmanager
-def _drop_port_packets(*urls: str) -> Iterator[None]:
-    """Drops the TCP packets from and to the ports of `urls`."""
-    rules = "".join(
+def drop_port_packets(*urls: str, exempt_hosts: Collection[str] = ()) -> Iterator[None]:
+    """Drops the TCP packets from and to the ports of `urls`.
+
+    Packets between two of `exempt_hosts` pass.
+    """
+    addresses = ",".join({socket.gethostbyname(host) for host in exempt_hosts})
+    exemption = f"ip saddr {{{addresses}}} ip daddr {{{addresses}}} accept\n"
+    rules = (exemption if addresses else "") + "".join(
         f"tcp {field} {urlsplit(url).port} drop\n"
         for field in ("sport", "dport")
         for url in urls
@@ -53,14 +59,17 @@ class NodeProcess(abc.ABC):
 
     @contextlib.contextmanager
     def kill_process(self) -> Iterator[None]:
-        with self._lock:
-            self._process_id = None
-        self.stop_process()
+        self.destroy_process()
         yield
         process_id = self.start_process()
         with self._lock:
             self._process_id = process_id
             self._apply_pause_count()
+
+    def destroy_process(self) -> None:
+        with self._lock:
+            self._process_id = None
+        self.stop_process()
 
     @contextlib.contextmanager
     def pause_process(self) -> Iterator[None]:
@@ -102,7 +111,7 @@ class StandaloneNodeProcess(NodeProcess):
         super().__init__(self.start_process())
 
     def drop_packets(self) -> contextlib.AbstractContextManager[None]:
-        return _drop_port_packets(self._entry["url"], "//" + self._entry["address"])
+        return drop_port_packets(self._entry["url"], "//" + self._entry["address"])
 
     def start_process(self) -> int:
         self._process = subprocess.Popen(self._command)
@@ -126,7 +135,7 @@ class LocalNodeProcess(NodeProcess):
         links = [(index, peer) for peer in cluster.indices if peer != index]
         links += [(peer, index) for _, peer in links]
         with cluster.network.drop_packets(links):
-            with _drop_port_packets(cluster.urls[index]):
+            with drop_port_packets(cluster.urls[index]):
                 yield
 
     def start_process(self) -> int:
