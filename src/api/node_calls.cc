@@ -5,6 +5,7 @@
 #include <numeric>
 #include <utility>
 
+#include "cluster/timeouts.h"
 #include "rpc/reduction.h"
 
 namespace twinwarp {
@@ -12,6 +13,7 @@ namespace {
 
 constexpr Duration kProbeTimeout = 500 * kMillisecond;
 constexpr Duration kProbeReuseDuration = kSecond;
+constexpr std::size_t kMaxAlwaysProbedNodeCount = 128;
 
 }  // namespace
 
@@ -27,6 +29,18 @@ std::vector<NodeIndex> list_cluster_nodes(const TwinService& service) {
     std::iota(nodes.begin(), nodes.end(), 0);
   }
   return nodes;
+}
+
+bool needs_reachability_probe(const pb::ClusterStatus& status,
+                              std::size_t node_count) {
+  if (status.healthy()) return false;
+  if (node_count <= kMaxAlwaysProbedNodeCount) return true;
+  // The coordinator sets flow_limit once it has a report of the epoch. It then
+  // evicts the absent nodes.
+  return !status.has_flow_limit() &&
+         status.commit_point() <
+             status.now() -
+                 static_cast<Duration>(node_count) * kSilentLinkTimeoutPerNode;
 }
 
 ReachabilityProbe::ReachabilityProbe(TwinService& service, const Clock& clock)

@@ -5,11 +5,18 @@
 
 #include "api/node_calls.pb.h"
 #include "base/clock.h"
+#include "cluster/cluster.pb.h"
 #include "twin/twin_service.h"
 
 namespace twinwarp {
 
 std::vector<NodeIndex> list_cluster_nodes(const TwinService& service);
+
+// Whether `status` should name the nodes that a ReachabilityProbe finds. The
+// probe needs a handshake with each of `node_count` nodes, so a large cluster
+// uses it only after commit has stopped for much longer than those take.
+bool needs_reachability_probe(const pb::ClusterStatus& status,
+                              std::size_t node_count);
 
 // Finds the nodes that do not answer this node. The placement cannot tell,
 // because it does not change while too few nodes run to start an epoch.

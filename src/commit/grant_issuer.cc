@@ -12,6 +12,10 @@ namespace {
 constexpr int kMaxRevocationsPerSecond = 400;
 constexpr Duration kMaxRevocationBacklog = 3 * kSecond;
 constexpr Duration kGrantSuspension = 30 * kSecond;
+// A commit by grants needs all primaries. In a larger cluster, each has a share
+// of under two revocations a second, and some primary always exceeds that. See
+// journal/thousand-nodes.md.
+constexpr int kMaxGrantingMemberCount = kMaxRevocationsPerSecond / 2;
 // How far a source's clock may be ahead; less than history is written ahead.
 constexpr Duration kMaxGrantLead = 150 * kMillisecond;
 
@@ -29,6 +33,8 @@ GrantIssuer::GrantIssuer(
   grant_.set_primary(context.get_index());
   grant_.set_time(kMinTime);
   grant_.set_expected_time(kMinTime);
+  if (configuration.members_size() > kMaxGrantingMemberCount)
+    resume_time_ = kMaxTime;
 }
 
 Time GrantIssuer::get_watermark(const std::string& source) const {

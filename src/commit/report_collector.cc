@@ -11,10 +11,10 @@
 namespace twinwarp {
 namespace {
 
-void merge_gvt(pb::Report& merged, const pb::Report& report) {
+void merge_gvt(pb::Report& merged, NodeIndex node, const pb::Report& report) {
   if (report.minimum_time() < merged.minimum_time()) {
     merged.set_minimum_time(report.minimum_time());
-    merged.set_minimum_node(report.minimum_node());
+    merged.set_minimum_node(node);
   }
   if (report.has_unwritten_time() &&
       (!merged.has_unwritten_time() ||
@@ -97,21 +97,22 @@ ReportCollector::ReportCollector(const pb::Configuration& configuration) {
   }
 }
 
-std::optional<pb::Report> ReportCollector::add_report(NodeIndex node,
-                                                      pb::Report report) {
-  if (!next_waves_.contains(node)) {
-    latest_reports_.at(node) = std::move(report);
+std::optional<pb::Report> ReportCollector::add_report(
+    NodeIndex node, const pb::Report& report) {
+  const auto next_wave = next_waves_.find(node);
+  if (next_wave == next_waves_.end()) {
+    latest_reports_.at(node) = report;
     return std::nullopt;
   }
-  ++next_waves_.at(node);
+  ++next_wave->second;
   const std::uint64_t index = report.wave() - first_wave_;
   if (index == waves_.size()) waves_.emplace_back();
   Wave& wave = waves_.at(index);
-  report.set_minimum_node(node);
   if (wave.report_count++ == 0) {
-    wave.merged = std::move(report);
+    wave.merged = report;
+    wave.merged.set_minimum_node(node);
   } else {
-    merge_gvt(wave.merged, report);
+    merge_gvt(wave.merged, node, report);
     merge_health(wave.merged, report);
   }
   if (wave.report_count <

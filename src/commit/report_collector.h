@@ -7,6 +7,7 @@
 #include <optional>
 #include <vector>
 
+#include "absl/container/btree_map.h"
 #include "cluster/control.pb.h"
 #include "transport/network.h"
 
@@ -27,7 +28,8 @@ class ReportCollector {
   // Returns the merged report of the wave that `report` completes, if any.
   // Requires: each node reports each wave once and in order. It starts with
   // wave 0, except that a primary that continues its term starts with wave 1.
-  std::optional<pb::Report> add_report(NodeIndex node, pb::Report report);
+  std::optional<pb::Report> add_report(NodeIndex node,
+                                       const pb::Report& report);
 
   // Whether add_report has returned wave 0, or no primary has to report it.
   bool is_recovery_reported() const { return first_wave_ > 0; }
@@ -43,7 +45,7 @@ class ReportCollector {
   };
 
   // By primary: the wave that it reports next.
-  std::map<NodeIndex, std::uint64_t> next_waves_;
+  absl::btree_map<NodeIndex, std::uint64_t> next_waves_;
   // The primaries that continue no term.
   std::size_t recovering_count_ = 0;
   // The waves that some primaries have reported, from first_wave_ on.

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "base/check.h"
-
 namespace twinwarp {
 namespace {
 
@@ -32,7 +30,8 @@ void TreeRelay::start_epoch(const pb::Configuration& configuration) {
                    : 0);
   own_update_.clear_reports();
   own_update_.clear_grant();
-  own_update_.clear_awaited_times();
+  own_awaited_times_.clear();
+  relayed_updates_.clear_awaited_times();
   sent_count_ = 0;
   commit_point_.set_time(kMinTime);
   commit_waiters_.clear();
@@ -71,7 +70,7 @@ void TreeRelay::add_watermark(pb::DurableWatermark watermark) {
 }
 
 void TreeRelay::await_commit(Time time) {
-  own_update_.add_awaited_times(time);
+  own_awaited_times_.push_back(time);
   is_own_update_urgent_ = true;
 }
 
@@ -80,35 +79,28 @@ void TreeRelay::receive_updates(NodeIndex child, pb::UpdateBatch& batch) {
     early_batches_.emplace_back(child, std::move(batch));
     return;
   }
-  for (pb::NodeUpdate& update : *batch.mutable_updates()) {
-    add_commit_waiter(child, update);
-    if (position_.parents.empty()) {
-      if (!accept_update(update)) continue;
-      TWINWARP_CHECK(
-          update.MergeFromString(std::exchange(*update.mutable_content(), {})));
+  if (batch.epoch() == epoch_) {
+    for (const Time time : batch.awaited_times()) {
+      commit_waiters_.emplace(time, child);
+      if (!position_.parents.empty()) relayed_updates_.add_awaited_times(time);
     }
-    *relayed_updates_.add_updates() = std::move(update);
   }
+  visit_serialized_updates(batch, [this](const SerializedUpdate& update) {
+    if (!position_.parents.empty() || accept_update(update))
+      append_update(update, relayed_updates_);
+  });
   announce_commit(commit_point_);
 }
 
-void TreeRelay::add_commit_waiter(NodeIndex child,
-                                  const pb::NodeUpdate& update) {
-  if (update.epoch() != epoch_) return;
-  for (const Time time : update.awaited_times()) {
-    commit_waiters_.emplace(time, child);
-  }
-}
-
-bool TreeRelay::accept_update(const pb::NodeUpdate& update) {
-  auto& last = accepted_[update.node()];
-  const std::pair key(update.epoch(), update.sequence());
+bool TreeRelay::accept_update(const SerializedUpdate& update) {
+  auto& last = accepted_[update.node];
+  const std::pair key(update.epoch, update.sequence);
   const std::uint64_t next_sequence =
-      last.first == update.epoch() ? last.second + 1 : 0;
+      last.first == update.epoch ? last.second + 1 : 0;
   // After a gap in one tree, the other delivers the missing update and its
   // successors. Of an earlier epoch only the sources' entries count.
   if (key <= last ||
-      (update.epoch() == epoch_ && update.sequence() != next_sequence)) {
+      (update.epoch == epoch_ && update.sequence != next_sequence)) {
     return false;
   }
   last = key;
@@ -118,7 +110,7 @@ bool TreeRelay::accept_update(const pb::NodeUpdate& update) {
 bool TreeRelay::is_flush_due(const SourceReportBuffer& source_reports) const {
   const Time now = context_.get_running_time();
   const bool is_urgent =
-      is_own_update_urgent_ || !relayed_updates_.updates().empty();
+      is_own_update_urgent_ || !relayed_updates_.nodes().empty();
   if (!is_urgent && !source_reports.has_reports()) return false;
   // The next wave of a catch-up waits for this node's report.
   if (position_.parents.empty() || !own_update_.reports().empty()) return true;
@@ -136,21 +128,16 @@ pb::UpdateBatch TreeRelay::take_own_update(SourceReportBuffer& source_reports) {
       !source_reports.has_reports()) {
     return batch;
   }
-  pb::NodeUpdate& update = *batch.add_updates();
   own_update_.set_is_tentative(!is_activated_);
   if (source_reports.has_reports()) {
     *own_update_.mutable_source_reports() = source_reports.take_reports();
   }
-  if (position_.parents.empty()) {
-    update.Swap(&own_update_);
-  } else {
-    update.mutable_awaited_times()->Swap(own_update_.mutable_awaited_times());
-    update.set_content(serialize_message(own_update_));
-    own_update_.Clear();
-  }
-  update.set_node(context_.get_index());
-  update.set_epoch(epoch_);
-  update.set_sequence(sent_count_++);
+  append_update({context_.get_index(), epoch_, sent_count_++,
+                 serialize_message(own_update_)},
+                batch);
+  own_update_.Clear();
+  for (const Time time : std::exchange(own_awaited_times_, {}))
+    batch.add_awaited_times(time);
   return batch;
 }
 
@@ -163,10 +150,14 @@ pb::UpdateBatch TreeRelay::flush_updates(SourceReportBuffer& source_reports) {
                now + kMaxPacketBacklogCount * packet_interval_);
   const pb::UpdateBatch own = take_own_update(source_reports);
   pb::UpdateBatch batch = std::exchange(relayed_updates_, {});
-  batch.MergeFrom(own);
+  batch.set_epoch(epoch_);
+  batch.mutable_awaited_times()->MergeFrom(own.awaited_times());
+  visit_serialized_updates(own, [&batch](const SerializedUpdate& update) {
+    append_update(update, batch);
+  });
   if (position_.parents.empty()) return batch;
   context_.messenger.send_message(position_.parents.front(), batch);
-  if (position_.parents.size() > 1 && !own.updates().empty()) {
+  if (position_.parents.size() > 1 && !own.nodes().empty()) {
     context_.messenger.send_message(position_.parents.back(), own);
   }
   return {};

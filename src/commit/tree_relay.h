@@ -8,6 +8,7 @@
 #include "absl/container/flat_hash_map.h"
 #include "cluster/control.pb.h"
 #include "cluster/node_context.h"
+#include "commit/update_batch.h"
 #include "placement/tree.h"
 #include "sources/source_report_buffer.h"
 
@@ -53,14 +54,14 @@ class TreeRelay {
   bool is_flush_due(const SourceReportBuffer& source_reports) const;
   pb::UpdateBatch take_own_update(SourceReportBuffer& source_reports);
   // On the root: returns whether `update` is new and follows its predecessor.
-  bool accept_update(const pb::NodeUpdate& update);
-  void add_commit_waiter(NodeIndex child, const pb::NodeUpdate& update);
+  bool accept_update(const SerializedUpdate& update);
 
   const NodeContext& context_;
   std::uint64_t epoch_ = 0;
   bool is_activated_ = false;
   TreePosition position_;
   pb::NodeUpdate own_update_;
+  std::vector<Time> own_awaited_times_;
   bool is_own_update_urgent_ = false;
   std::uint64_t sent_count_ = 0;
   pb::UpdateBatch relayed_updates_;

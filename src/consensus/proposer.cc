@@ -257,12 +257,26 @@ void Proposer::start_accept() {
   on_elected_();
 }
 
+// Protobuf merges messages that are concatenated.
+std::string Proposer::serialize_control_state() {
+  if (!state_.has_configuration()) return serialize_message(state_);
+  pb::ControlState placement;
+  placement.set_allocated_configuration(state_.release_configuration());
+  if (const std::uint64_t epoch = placement.configuration().epoch();
+      std::exchange(serialized_epoch_, epoch) != epoch) {
+    serialized_configuration_ = serialize_message(placement);
+  }
+  std::string bytes = serialized_configuration_ + serialize_message(state_);
+  state_.set_allocated_configuration(placement.release_configuration());
+  return bytes;
+}
+
 const std::string& Proposer::serialize_state() {
   if (serialized_state_.empty()) {
     pb::AcceptRequest request;
-    request.mutable_value()->mutable_state()->Swap(&state_);
+    request.set_serialized_state(serialize_control_state());
+    *request.mutable_disk_owners() = state_.disk_owners();
     serialized_state_ = serialize_message(request);
-    request.mutable_value()->mutable_state()->Swap(&state_);
   }
   return serialized_state_;
 }

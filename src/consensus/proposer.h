@@ -110,6 +110,7 @@ class Proposer {
   void adopt_newest_value();
   void start_accept();
   bool needs_accept(const VoterLink& link) const;
+  std::string serialize_control_state();
   // Returns an AcceptRequest with only state_, which has the whole placement.
   const std::string& serialize_state();
   void send_accept(NodeIndex voter);
@@ -133,6 +134,10 @@ class Proposer {
   pb::ControlState state_;
   // The cached result of serialize_state, or empty.
   std::string serialized_state_;
+  // A ControlState with only the configuration of serialized_epoch_. That of an
+  // epoch never changes.
+  std::string serialized_configuration_;
+  std::optional<std::uint64_t> serialized_epoch_;
   std::optional<Time> lowest_watermark_;
   // Counts writes and confirmations.
   std::uint64_t round_ = 0;

@@ -31,7 +31,8 @@ void write_initial_register(const pb::Genesis& genesis, Time commit_time,
   voter.set_promised_ballot(state.configuration().epoch());
   voter.mutable_value()->set_commit_time(commit_time);
   *voter.mutable_crash_vector() = create_crash_vector(VoterSet(genesis));
-  write_voter_record(voter, &state, batch);
+  const std::string bytes = serialize_message(state);
+  write_voter_record(voter, &bytes, batch);
 }
 
 void serve_empty_voter(Messenger& messenger) {
@@ -42,11 +43,13 @@ void serve_empty_voter(Messenger& messenger) {
 
 Voter::Voter(const NodeContext& context, SteadyClock read_steady_time)
     : context_(context), read_steady_time_(std::move(read_steady_time)) {
-  if (!read_voter_record(context.storage, state_, control_state_)) {
+  pb::ControlState control_state;
+  if (!read_voter_record(context.storage, state_, control_state)) {
     *state_.mutable_crash_vector() = create_crash_vector(context.voters);
   }
-  disk_owners_.adopt_table(control_state_.disk_owners());
-  context.record_members(control_state_.configuration());
+  control_state_ = serialize_message(control_state);
+  disk_owners_.adopt_table(control_state.disk_owners());
+  context.record_members(control_state.configuration());
   context.storage.add_damage_listener([this] { store_state(true); });
 
   Messenger& messenger = context.messenger;
@@ -72,7 +75,10 @@ Voter::Voter(const NodeContext& context, SteadyClock read_steady_time)
         for (const NodeIndex peer : list_awaited_peers())
           awaited.add_nodes(peer);
         if (awaited.nodes().empty()) return reply(absl::NotFoundError(""));
-        *awaited.mutable_members() = control_state_.configuration().members();
+        *awaited.mutable_members() =
+            parse_message<pb::ControlState>(control_state_)
+                .configuration()
+                .members();
         reply(awaited);
       });
   messenger.register_receiver<pb::LostVoterNotice>(
@@ -219,7 +225,7 @@ void Voter::handle_accept(NodeIndex proposer, pb::AcceptRequest& request,
   expire_declaration();
   rejoin_if_superseded(
       get_generation(request.crash_vector(), context_.get_index()));
-  pb::RegisterValue& value = *request.mutable_value();
+  const pb::RegisterValue& value = request.value();
   if (!is_voting_ || value.version().ballot() < state_.promised_ballot()) {
     return send_reply(false, false, std::move(reply));
   }
@@ -227,14 +233,13 @@ void Voter::handle_accept(NodeIndex proposer, pb::AcceptRequest& request,
   if (get_order(value.version()) > get_order(state_.value().version())) {
     const bool changes_state = get_order(value.state_version()) !=
                                get_order(state_.value().state_version());
-    if (changes_state && !value.has_state()) {
+    if (changes_state && !request.has_serialized_state()) {
       return send_reply(false, false, std::move(reply));
     }
     if (changes_state) {
-      control_state_.Swap(value.mutable_state());
-      disk_owners_.adopt_table(control_state_.disk_owners());
+      control_state_.swap(*request.mutable_serialized_state());
+      disk_owners_.adopt_table(request.disk_owners());
     }
-    value.clear_state();
     state_.set_promised_ballot(value.version().ballot());
     *state_.mutable_value() = value;
     store_state(changes_state);
@@ -443,7 +448,7 @@ void Voter::finish_rejoin() {
     if (other.has_value() &&
         (!state_.has_value() || get_order(other.value().version()) >
                                     get_order(state_.value().version()))) {
-      control_state_ = other.value().state();
+      control_state_ = serialize_message(other.value().state());
       other.mutable_value()->clear_state();
       *state_.mutable_value() = other.value();
     }
@@ -482,7 +487,8 @@ void Voter::send_reply(bool is_granted, bool includes_control_state,
   pb::VoterReply message;
   *message.mutable_voter() = state_;
   if (includes_control_state && state_.has_value()) {
-    *message.mutable_voter()->mutable_value()->mutable_state() = control_state_;
+    *message.mutable_voter()->mutable_value()->mutable_state() =
+        parse_message<pb::ControlState>(control_state_);
   }
   if (includes_control_state && voting_record_) {
     *message.mutable_voting_record() = *voting_record_;

@@ -94,7 +94,8 @@ class Voter {
   DiskOwners& disk_owners_ = context_.network.get_disk_owners();
   // Without value.state, which is in control_state_.
   pb::VoterState state_;
-  pb::ControlState control_state_;
+  // Serialized, because only an election and a rejoin read it.
+  std::string control_state_;
   bool is_voting_ = false;
   // Absent until this incarnation has voted.
   std::optional<pb::VotingRecord> voting_record_;

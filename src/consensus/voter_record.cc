@@ -5,7 +5,6 @@
 #define XXH_INLINE_ALL
 #include <xxhash.h>
 
-#include "rpc/message_codec.h"
 #include "storage/storage_key.h"
 
 namespace twinwarp {
@@ -20,13 +19,11 @@ std::uint64_t compute_checksum(std::string_view bytes) {
 
 }  // namespace
 
-void write_voter_record(pb::VoterState& voter,
-                        const pb::ControlState* control_state,
+void write_voter_record(pb::VoterState& voter, const std::string* control_state,
                         WriteBatch& batch) {
   if (control_state != nullptr) {
-    std::string bytes = serialize_message(*control_state);
-    voter.set_control_state_checksum(compute_checksum(bytes));
-    batch.put(kControlStateKey, std::move(bytes));
+    voter.set_control_state_checksum(compute_checksum(*control_state));
+    batch.put(kControlStateKey, *control_state);
   } else if (!voter.has_control_state_checksum()) {
     voter.set_control_state_checksum(compute_checksum(""));
     batch.erase(kControlStateKey);

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <string>
+
 #include "consensus/register.pb.h"
 #include "storage/storage.h"
 
@@ -7,9 +9,8 @@
 // is written only when it changes, so a checksum ties the two keys together.
 namespace twinwarp {
 
-// Adds `voter` to `batch`, and `control_state` unless it is null.
-void write_voter_record(pb::VoterState& voter,
-                        const pb::ControlState* control_state,
+// Adds `voter` to `batch`, and the serialized ControlState unless it is null.
+void write_voter_record(pb::VoterState& voter, const std::string* control_state,
                         WriteBatch& batch);
 
 // Returns false, as for an empty disk, unless both keys are from the same write

@@ -15,7 +15,8 @@ class VoterRecordTest : public testing::Test {
     voter.set_promised_ballot(ballot);
     state.mutable_configuration()->set_epoch(ballot);
     WriteBatch batch;
-    write_voter_record(voter, &state, batch);
+    const std::string bytes = state.SerializeAsString();
+    write_voter_record(voter, &bytes, batch);
     storage.write(std::move(batch), {});
     storage.sync_writes();
   }

@@ -5,6 +5,7 @@
 
 #include <utility>
 
+#include "commit/update_batch.h"
 #include "control/loss_declaration.h"
 #include "placement/placement.h"
 
@@ -60,11 +61,11 @@ ControlNode::ControlNode(const NodeContext& context, const ClusterView& view,
                              reply);
       });
   context.messenger.register_service<pb::StatusRequest, pb::ClusterStatus>(
-      [this](Peer, pb::StatusRequest&,
+      [this](Peer, pb::StatusRequest& request,
              const Callback<pb::ClusterStatus>& reply) {
         if (!is_elected()) return reply(get_role_error());
-        send_confirmed_reply<pb::ClusterStatus>(coordinator_->get_status(),
-                                                reply);
+        send_confirmed_reply<pb::ClusterStatus>(
+            coordinator_->get_status(request), reply);
       });
   context.messenger
       .register_service<pb::DeclarationDraftRequest, pb::DeclareLostRequest>(
@@ -104,20 +105,22 @@ void ControlNode::tick() {
   }
 }
 
-void ControlNode::handle_updates(pb::UpdateBatch& batch) {
+void ControlNode::handle_updates(const pb::UpdateBatch& batch) {
   const Time now = context_.get_running_time();
-  for (const pb::NodeUpdate& update : batch.updates()) {
+  visit_updates(batch, [&](const pb::NodeUpdate& update) {
     for (const auto& entry : update.source_reports().entries()) {
       SourceReport report = unpack_source_report(entry);
       // A source that retries at an evicted node does not wait for the
       // cluster, and would otherwise hold the commit point without limit.
-      if (!is_participant(state_.view.configuration, update.node()))
+      if (report.wait_duration > 0 &&
+          !is_participant(state_.view.configuration, update.node()))
         report.wait_duration = 0;
       state_.sources.record_report(entry.source(), report, now);
     }
     if (!update.is_tentative()) state_.record_watermarks(update.watermarks());
-  }
-  if (coordinator_) coordinator_->handle_updates(batch);
+    if (coordinator_) coordinator_->record_update(update);
+  });
+  if (coordinator_) coordinator_->finish_updates();
 }
 
 template <typename Reply>

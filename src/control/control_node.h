@@ -22,7 +22,7 @@ class ControlNode {
     if (coordinator_ && coordinator_->has_urgent_step()) tick();
   }
   // For the result of TreeRelay::flush_updates.
-  void handle_updates(pb::UpdateBatch& batch);
+  void handle_updates(const pb::UpdateBatch& batch);
 
  private:
   // Returns a callback for coordinator_. If that ends without calling it, the

@@ -367,11 +367,12 @@ void Coordinator::write_declaration(const pb::DeclareLostRequest& request,
       std::move(done));
 }
 
-void Coordinator::handle_updates(pb::UpdateBatch& batch) {
-  for (pb::NodeUpdate& update : *batch.mutable_updates()) {
-    holds_.record_reports(update.source_reports());
-    if (is_in_epoch(update.epoch())) handle_update(update);
-  }
+void Coordinator::record_update(const pb::NodeUpdate& update) {
+  holds_.record_reports(update.source_reports());
+  if (is_in_epoch(update.epoch())) handle_update(update);
+}
+
+void Coordinator::finish_updates() {
   if (!driver_ || has_ended()) return;
   driver_->record_broadcast(reports_->get_broadcast_wave());
   driver_->advance_round();
@@ -386,7 +387,7 @@ pb::RevocationReply Coordinator::revoke_grant(const pb::Grant& grant) {
   return reply;
 }
 
-void Coordinator::handle_update(pb::NodeUpdate& update) {
+void Coordinator::handle_update(const pb::NodeUpdate& update) {
   if (driver_) {
     if (update.has_grant()) driver_->record_grant(update.grant());
     if (update.is_tentative()) state_.record_watermarks(update.watermarks());
@@ -395,7 +396,7 @@ void Coordinator::handle_update(pb::NodeUpdate& update) {
     std::ranges::copy(update.watermarks(),
                       std::back_inserter(early_watermarks_));
   }
-  for (pb::Report& report : *update.mutable_reports()) {
+  for (const pb::Report& report : update.reports()) {
     // The activation does not wait for this node, which recovers no LP.
     if (report.wave() == 0 && !report.problems().empty() &&
         (is_term_continued(configuration_, update.node()) ||
@@ -408,7 +409,7 @@ void Coordinator::handle_update(pb::NodeUpdate& update) {
     if (report.has_recovery_duration())
       recovery_meter_->record_report(update.node(), report.recovery_duration(),
                                      context_.get_running_time());
-    const auto merged = reports_->add_report(update.node(), std::move(report));
+    const auto merged = reports_->add_report(update.node(), report);
     if (!merged) continue;
     if (driver_) driver_->record_broadcast(reports_->get_broadcast_wave());
     handle_report(*merged);

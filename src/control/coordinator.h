@@ -82,7 +82,9 @@ class Coordinator {
   void drain_node(const pb::DrainRequest& request, Callback<pb::Empty> reply);
 
   // These may be called at any time.
-  void handle_updates(pb::UpdateBatch& batch);
+  void record_update(const pb::NodeUpdate& update);
+  // Call after each batch of updates.
+  void finish_updates();
   // Whether the recovery of `epoch` has started, and the epoch has not ended.
   bool is_in_epoch(std::uint64_t epoch) const {
     return reports_ && epoch == configuration_.epoch() && !has_ended();
@@ -102,7 +104,7 @@ class Coordinator {
   // The caller has found that the node does not respond.
   void declare_lost(const pb::DeclareLostRequest& request,
                     Callback<pb::LostNode> reply);
-  pb::ClusterStatus get_status() const;
+  pb::ClusterStatus get_status(const pb::StatusRequest& request) const;
   std::string describe_recovery() const;
 
  private:
@@ -115,7 +117,7 @@ class Coordinator {
   void start_recovery();
   // `suspects` may have lost a message of the last epoch.
   void choose_terms(std::set<NodeIndex> suspects);
-  void handle_update(pb::NodeUpdate& update);
+  void handle_update(const pb::NodeUpdate& update);
   // For each result of ReportCollector::add_report.
   void handle_report(const pb::Report& report);
   // `should_resign`: another control node may not have this problem.

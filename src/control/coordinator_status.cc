@@ -12,9 +12,15 @@
 
 namespace twinwarp {
 
-pb::ClusterStatus Coordinator::get_status() const {
+pb::ClusterStatus Coordinator::get_status(
+    const pb::StatusRequest& request) const {
   pb::ClusterStatus status;
-  *status.mutable_configuration() = proposer_.get_state().configuration();
+  const pb::Configuration& activated = proposer_.get_state().configuration();
+  if (request.has_known_epoch() && request.known_epoch() == activated.epoch()) {
+    status.mutable_configuration()->set_epoch(activated.epoch());
+  } else {
+    *status.mutable_configuration() = activated;
+  }
   status.set_commit_point(driver_ ? driver_->get_commit_time()
                                   : proposer_.get_commit_time());
   status.set_now(clock_.get_time());
@@ -33,7 +39,9 @@ pb::ClusterStatus Coordinator::get_status() const {
     *status.mutable_catch_up() = *catch_up;
   }
   const bool are_sources_current = holds_.add_status(status);
-  const bool has_zones = !create_zone_map(status.configuration()).empty();
+  const bool has_zones = std::ranges::any_of(
+      activated.members(),
+      [](const pb::Member& member) { return !member.zone().empty(); });
   if (has_zones) status.set_zone_risk("the cluster is recovering from a fault");
   status.set_missing_segment_count(count_missing_copies());
   if (!driver_ || !driver_->get_report()) {
@@ -61,8 +69,8 @@ pb::ClusterStatus Coordinator::get_status() const {
   }
   add_warnings(status);
   if (has_zones && !membership_.has_suspects(configuration_)) {
-    status.set_zone_risk(describe_zone_risk(status, report.zone_risk(),
-                                            clock_.find_wrong_clock()));
+    status.set_zone_risk(describe_zone_risk(
+        activated, status, report.zone_risk(), clock_.find_wrong_clock()));
   }
 
   bool is_healthy = are_sources_current && !driver_->is_stalled() &&

@@ -48,6 +48,9 @@ void PlacementPolicy::select_replicas(std::size_t zone_limit,
                                       std::span<ReplicaGroup> groups) {
   for (Node& node : nodes_) node.replica_count = 0;
   for (ReplicaGroup& group : groups) complete_group(group, zone_limit);
+  zone_loads_.clear();
+  for (const NodeIndex node : ring_)
+    ++zone_loads_[nodes_[node].zone][nodes_[node].replica_count];
   for (bool has_moved = true; std::exchange(has_moved, false);) {
     for (ReplicaGroup& group : groups)
       has_moved |= balance_group(group, zone_limit);
@@ -118,25 +121,54 @@ void PlacementPolicy::complete_group(ReplicaGroup& group,
   group.pinned_count = pinned_count;
 }
 
+std::size_t PlacementPolicy::find_lowest_load(std::span<const NodeIndex> nodes,
+                                              std::size_t index,
+                                              std::size_t zone_limit) const {
+  std::size_t lowest = nodes_[nodes[index]].replica_count;
+  for (const auto& [zone, loads] : zone_loads_) {
+    std::size_t peer_count = 0;
+    for (std::size_t other = 0; other < nodes.size(); ++other)
+      peer_count += other != index && nodes_[nodes[other]].zone == zone ? 1 : 0;
+    if (peer_count < zone_limit)
+      lowest = std::min(lowest, loads.begin()->first);
+  }
+  return lowest;
+}
+
+void PlacementPolicy::set_load(NodeIndex node, std::size_t replica_count) {
+  auto& loads = zone_loads_.at(nodes_[node].zone);
+  const auto previous = loads.find(nodes_[node].replica_count);
+  if (--previous->second == 0) loads.erase(previous);
+  ++loads[nodes_[node].replica_count = replica_count];
+}
+
 bool PlacementPolicy::balance_group(ReplicaGroup& group,
                                     std::size_t zone_limit) {
-  const std::size_t first = find_ring_index(group.home);
   bool has_moved = false;
   for (std::size_t index = group.pinned_count; index < group.nodes.size();
        ++index) {
-    NodeIndex& replica = group.nodes[index];
-    --nodes_[replica].replica_count;
+    const NodeIndex source = group.nodes[index];
+    // Of group.nodes[index], without this replica.
+    std::size_t load = nodes_[source].replica_count - 1;
+    const std::size_t lowest_load =
+        find_lowest_load(group.nodes, index, zone_limit);
+    if (load <= lowest_load) continue;
+    const std::size_t first = find_ring_index(group.home);
     for (const auto part :
          {std::span(ring_).subspan(first), std::span(ring_).first(first)}) {
-      for (const NodeIndex node : part) {
-        if (nodes_[node].replica_count < nodes_[replica].replica_count &&
-            can_place_node(group.nodes, index, node, zone_limit)) {
-          replica = node;
-          has_moved = true;
+      for (auto node = part.begin(); node != part.end() && load > lowest_load;
+           ++node) {
+        if (nodes_[*node].replica_count < load &&
+            can_place_node(group.nodes, index, *node, zone_limit)) {
+          group.nodes[index] = *node;
+          load = nodes_[*node].replica_count;
         }
       }
     }
-    ++nodes_[replica].replica_count;
+    if (group.nodes[index] == source) continue;
+    set_load(source, nodes_[source].replica_count - 1);
+    set_load(group.nodes[index], load + 1);
+    has_moved = true;
   }
   return has_moved;
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <map>
 #include <span>
 #include <vector>
 
@@ -55,6 +56,10 @@ class PlacementPolicy {
                       NodeIndex node, std::size_t zone_limit) const;
   std::size_t find_ring_index(NodeIndex node) const;
   void complete_group(ReplicaGroup& group, std::size_t zone_limit);
+  // A lower bound for the replica_count of each replacement of nodes[index].
+  std::size_t find_lowest_load(std::span<const NodeIndex> nodes,
+                               std::size_t index, std::size_t zone_limit) const;
+  void set_load(NodeIndex node, std::size_t replica_count);
   // Returns whether it has moved a replica to a node with fewer.
   bool balance_group(ReplicaGroup& group, std::size_t zone_limit);
 
@@ -63,6 +68,8 @@ class PlacementPolicy {
   std::vector<Node> nodes_;
   // The eligible nodes by ring position, so that the zones alternate.
   std::vector<NodeIndex> ring_;
+  // By zone and replica_count: the number of eligible nodes.
+  std::map<NodeIndex, std::map<std::size_t, std::size_t>> zone_loads_;
 };
 
 }  // namespace twinwarp

@@ -11,9 +11,10 @@ namespace twinwarp {
 namespace {
 
 // The voters that remain are also enough nodes for three replicas.
-std::string describe_voter_risk(const pb::ClusterStatus& status,
+std::string describe_voter_risk(const pb::Configuration& configuration,
+                                const pb::ClusterStatus& status,
                                 const ZoneMap& zones) {
-  const VoterSet voters(status.configuration());
+  const VoterSet voters(configuration);
   for (const auto& [name, nodes] : zones) {
     std::vector<NodeIndex> inside;
     std::ranges::set_intersection(voters, nodes, std::back_inserter(inside));
@@ -94,19 +95,22 @@ std::optional<NodeIndex> find_tiebreaker(std::span<const std::string> names) {
   return others.front();
 }
 
-std::string describe_zone_risk(const pb::ClusterStatus& status,
+std::string describe_zone_risk(const pb::Configuration& configuration,
+                               const pb::ClusterStatus& status,
                                const std::string& reported_risk,
                                std::optional<NodeIndex> wrong_clock_voter) {
   if (!reported_risk.empty()) return reported_risk;
   if (wrong_clock_voter)
     return fmt::format("the clock of voter {} is wrong", *wrong_clock_voter);
-  const pb::Configuration& configuration = status.configuration();
   const ZoneMap zones = create_zone_map(configuration);
-  if (std::string risk = describe_voter_risk(status, zones); !risk.empty())
+  if (std::string risk = describe_voter_risk(configuration, status, zones);
+      !risk.empty())
     return risk;
   for (const auto& zone : zones) {
-    const auto is_inside = [&zone](NodeIndex node) {
-      return zone.second.contains(node);
+    std::vector<bool> mask(*zone.second.rbegin() + 1);
+    for (const NodeIndex node : zone.second) mask[node] = true;
+    const auto is_inside = [&mask](NodeIndex node) {
+      return node < mask.size() && mask[node];
     };
     for (int lp = 0; lp < configuration.lps_size(); ++lp) {
       if (std::ranges::all_of(configuration.lps(lp).replicas(), is_inside)) {

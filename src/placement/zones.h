@@ -41,7 +41,8 @@ std::optional<NodeIndex> find_tiebreaker(std::span<const std::string> names);
 // Returns the value of ClusterStatus.zone_risk for the rest of `status`, and
 // for Report.zone_risk.
 std::string describe_zone_risk(
-    const pb::ClusterStatus& status, const std::string& reported_risk = "",
+    const pb::Configuration& configuration, const pb::ClusterStatus& status,
+    const std::string& reported_risk = "",
     std::optional<NodeIndex> wrong_clock_voter = std::nullopt);
 
 }  // namespace twinwarp

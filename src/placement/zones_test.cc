@@ -201,18 +201,19 @@ TEST(ZonesTest, RiskNamesItsCause) {
   pb::Configuration& configuration = *status.mutable_configuration();
   configuration = place_layout("aaabbbccc");
   *status.mutable_voters() = configuration.voters();
-  EXPECT_EQ(describe_zone_risk(status), "");
+  EXPECT_EQ(describe_zone_risk(status.configuration(), status), "");
   status.set_missing_segment_count(7);
-  EXPECT_THAT(describe_zone_risk(status), HasSubstr("missing_segment_count=7"));
+  EXPECT_THAT(describe_zone_risk(status.configuration(), status),
+              HasSubstr("missing_segment_count=7"));
   for (const int index : {0, 1, 2})
     configuration.mutable_lps(9)->set_replicas(index, 3 + index);
-  EXPECT_THAT(describe_zone_risk(status),
+  EXPECT_THAT(describe_zone_risk(status.configuration(), status),
               HasSubstr("\"b\" has all replicas of LP 9"));
   status.mutable_voters()->RemoveLast();
-  EXPECT_THAT(describe_zone_risk(status),
+  EXPECT_THAT(describe_zone_risk(status.configuration(), status),
               HasSubstr("[3, 4] vote outside zone \"a\""));
   configuration.clear_voters();
-  EXPECT_THAT(describe_zone_risk(status),
+  EXPECT_THAT(describe_zone_risk(status.configuration(), status),
               HasSubstr("\"a\" has the voters [0, 1, 2]"));
 }
 

@@ -14,18 +14,6 @@ constexpr Duration kNonHolderLifetime = 10 * kMinute;
 // A reading that is older at its report was not current when it was sent.
 constexpr Duration kMinBacklogAge = kCurrentSourceLag + kRequestTimeout;
 
-// Returns whether `watermark` is new.
-bool add_recent_watermark(Time watermark, std::vector<Time>& watermarks) {
-  // At 10 requests a second, these cover more than the default max_hold.
-  constexpr std::size_t kMaxRecentWatermarkCount = 128;
-  if (std::ranges::count(watermarks, watermark) > 0) return false;
-  if (watermarks.size() == kMaxRecentWatermarkCount) {
-    watermarks.erase(watermarks.begin());
-  }
-  watermarks.push_back(watermark);
-  return true;
-}
-
 pb::SourceStatus create_source_status(const std::string& name, Time watermark,
                                       bool is_holding, const char* state) {
   pb::SourceStatus status;
@@ -91,8 +79,7 @@ void SourceTable::restore_hold(const std::string& source,
   if (stored.future_watermark != 0 &&
       stored.future_watermark > entry.second.watermark) {
     set_watermark(entry, stored.future_watermark);
-    add_recent_watermark(stored.future_watermark,
-                         entry.second.recent_watermarks);
+    entry.second.recent_watermarks.add_watermark(stored.future_watermark);
     entry.second.has_reported = true;
   }
 }
@@ -135,7 +122,8 @@ std::vector<Time> SourceTable::list_current_watermarks(
     const std::string& source, Time now) const {
   const auto holder = holders_.find(source);
   if (holder == holders_.end()) return {};
-  std::vector<Time> watermarks = holder->second.recent_watermarks;
+  std::vector<Time> watermarks =
+      holder->second.recent_watermarks.get_watermarks();
   std::erase_if(watermarks, [now](Time watermark) {
     return watermark < now - kCurrentSourceLag;
   });
@@ -165,6 +153,8 @@ bool SourceTable::add_holder(const std::string& source, Time commit_time,
                              Time running_time, std::uint64_t source_version) {
   const auto [entry, is_new] = holders_.try_emplace(source);
   if (!is_new) return false;
+  holder_index_.emplace(source, entry);
+  entry->second.limit_entry = limits_.emplace(kMinTime, entry->first).first;
   entry->second.version = source_version;
   set_watermark(*entry, commit_time);
   entry->second.lease = HoldLease(running_time);
@@ -203,22 +193,22 @@ bool SourceTable::precedes_close(const pb::HoldRequest::Entry& request,
   const ClosedSource& closed = found->second;
   return (request.epoch() == epoch &&
           request.source_version() < closed.source_version) ||
-         std::ranges::count(closed.recent_watermarks, request.watermark()) > 0;
+         closed.recent_watermarks.has_watermark(request.watermark());
 }
 
 void SourceTable::record_durable_watermark(const std::string& source,
                                            Time watermark,
                                            std::uint64_t source_version) {
-  if (const auto holder = holders_.find(source);
+  if (const auto holder = find_holder(source);
       holder != holders_.end() && source_version >= holder->second.version &&
       watermark > holder->second.limit) {
-    add_recent_watermark(watermark, holder->second.recent_watermarks);
+    holder->second.recent_watermarks.add_watermark(watermark);
     set_limit(*holder, watermark);
   }
 }
 
 void SourceTable::record_watermark_part(const pb::DurableWatermark& watermark) {
-  const auto holder = holders_.find(watermark.source());
+  const auto holder = find_holder(watermark.source());
   if (holder != holders_.end() &&
       assembler_.add_part(watermark, holder->second.limit)) {
     record_durable_watermark(watermark.source(), watermark.time(),
@@ -228,15 +218,14 @@ void SourceTable::record_watermark_part(const pb::DurableWatermark& watermark) {
 
 void SourceTable::record_report(const std::string& source,
                                 const SourceReport& report, Time running_time) {
-  const auto found = holders_.find(source);
+  const auto found = find_holder(source);
   if (found == holders_.end()) {
     if (const auto closed = closed_sources_.find(source);
         closed != closed_sources_.end()) {
       // A close can overtake the last report, which travels up the tree.
       // An unfinished request may have followed the close at an outdated node.
       if (report.watermark && !report.is_request_unfinished) {
-        add_recent_watermark(*report.watermark,
-                             closed->second.recent_watermarks);
+        closed->second.recent_watermarks.add_watermark(*report.watermark);
       }
     } else if (report.is_unregistered &&
                (non_holders_.size() < kMaxNonHolderCount ||
@@ -260,7 +249,7 @@ void SourceTable::record_report(const std::string& source,
   detect_clock_step(holder, report, get_max_hold(settings_, source),
                     running_time);
   if (!report.watermark) return;
-  add_recent_watermark(*report.watermark, holder.recent_watermarks);
+  holder.recent_watermarks.add_watermark(*report.watermark);
   if (*report.watermark >= holder.watermark) {
     holder.lease.record_advance(*report.watermark - holder.watermark);
     holder.has_reported = true;
@@ -382,7 +371,8 @@ void SourceTable::detect_clock_step(Holder& holder, const SourceReport& report,
       report.is_duplicate ||
       (report.watermark <= holder.watermark &&
        report.watermark >= holder.watermark - kDelayedRequestLifetime &&
-       std::ranges::count(holder.recent_watermarks, report.watermark) > 0);
+       holder.recent_watermarks.has_watermark(
+           report.watermark.value_or(kMinTime)));
   if (!holder.clock_steps.record_timestamp(time, may_be_copy, running_time))
     return;
   // A step is harmless while the watermark is close to wall-clock.
@@ -406,20 +396,28 @@ bool SourceTable::evaluate_hold(Holder& holder, Duration max_hold, Time now,
          holder.lease.update_lease(observation, max_hold, running_time);
 }
 
+SourceTable::Holders::iterator SourceTable::find_holder(
+    const std::string& source) {
+  const auto entry = holder_index_.find(source);
+  return entry == holder_index_.end() ? holders_.end() : entry->second;
+}
+
 void SourceTable::set_watermark(Holders::value_type& holder, Time watermark) {
   holder.second.watermark = watermark;
   if (watermark > holder.second.limit) set_limit(holder, watermark);
 }
 
 void SourceTable::set_limit(Holders::value_type& holder, Time limit) {
-  limits_.erase({holder.second.limit, holder.first});
-  holder.second.limit = limit;
-  limits_.emplace(limit, holder.first);
+  auto entry = limits_.extract(holder.second.limit_entry);
+  entry.value().first = holder.second.limit = limit;
+  // A new watermark is usually the highest.
+  holder.second.limit_entry = limits_.insert(limits_.end(), std::move(entry));
 }
 
 SourceTable::Holders::iterator SourceTable::erase_holder(
     Holders::iterator holder) {
-  limits_.erase({holder->second.limit, holder->first});
+  limits_.erase(holder->second.limit_entry);
+  holder_index_.erase(holder->first);
   return holders_.erase(holder);
 }
 

@@ -8,11 +8,13 @@
 #include <utility>
 #include <vector>
 
+#include "absl/container/flat_hash_map.h"
 #include "base/time.h"
 #include "cluster/cluster.pb.h"
 #include "consensus/register.pb.h"
 #include "sources/clock_step_detector.h"
 #include "sources/hold_lease.h"
+#include "sources/recent_watermarks.h"
 #include "sources/source_loss.h"
 #include "sources/source_report.h"
 #include "sources/watermark_assembler.h"
@@ -148,14 +150,16 @@ class SourceTable {
   std::vector<pb::SourceStatus> get_statuses(Time now) const;
 
  private:
+  using Limits = std::set<std::pair<Time, std::string_view>>;
   struct Holder {
     // The source_version at the start of the hold.
     std::uint64_t version = 0;
     Time watermark = kMinTime;
     // The maximum of `watermark` and the durable watermarks.
     Time limit = kMinTime;
-    // The last ones that it sent, which identify repeats of their requests.
-    std::vector<Time> recent_watermarks;
+    // Its entry in limits_.
+    Limits::iterator limit_entry;
+    RecentWatermarks recent_watermarks;
     // Whether `watermark` came from the source and not from the commit time.
     bool has_reported = false;
     // Of the last request; empty if that had no timestamp.
@@ -178,7 +182,7 @@ class SourceTable {
     Time close_time = 0;
     // A node with a lower source_version has not learned of the close.
     std::uint64_t source_version = 0;
-    std::vector<Time> recent_watermarks;
+    RecentWatermarks recent_watermarks;
   };
   using Holders = std::map<std::string, Holder>;
 
@@ -187,6 +191,7 @@ class SourceTable {
   // Returns whether `holder` may go on holding.
   bool evaluate_hold(Holder& holder, Duration max_hold, Time now,
                      Time running_time) const;
+  Holders::iterator find_holder(const std::string& source);
   void set_watermark(Holders::value_type& holder, Time watermark);
   void set_limit(Holders::value_type& holder, Time limit);
   Holders::iterator erase_holder(Holders::iterator holder);
@@ -197,8 +202,10 @@ class SourceTable {
   // That of the last restore_lags.
   std::uint64_t epoch_ = 0;
   Holders holders_;
+  // For the lookups of each request, which would miss the cache in holders_.
+  absl::flat_hash_map<std::string, Holders::iterator> holder_index_;
   // The limit and name of each entry of holders_.
-  std::set<std::pair<Time, std::string_view>> limits_;
+  Limits limits_;
   WatermarkAssembler assembler_;
   std::vector<pb::SourceStatus> lost_sources_;
   std::map<std::string, NonHolder> non_holders_;

@@ -22,9 +22,9 @@ LiveTwin::LiveTwin(const NodeContext& context)
       status_calls_(
           context.tasks,
           {.send_batch =
-               [this](const auto& request, Duration timeout, auto done) {
-                 operator_client_.call_coordinator(request, timeout,
-                                                   std::move(done));
+               [this](const auto&, Duration timeout, auto done) {
+                 request_status(context_.get_running_time() + timeout,
+                                std::move(done));
                },
            .merge_request = [](const auto&, auto&) { return true; },
            .create_timeout_error =
@@ -101,8 +101,8 @@ void LiveTwin::flush_buffers() {
   if (control_node_) control_node_->advance_failover();
   commit_reader_.advance_reads();
   state_.replicas.flush_log();
-  pb::UpdateBatch batch = state_.tree.flush_updates(source_reports_);
-  if (!batch.updates().empty()) control_node_.value().handle_updates(batch);
+  const pb::UpdateBatch batch = state_.tree.flush_updates(source_reports_);
+  if (!batch.nodes().empty()) control_node_.value().handle_updates(batch);
 }
 
 absl::StatusOr<Time> LiveTwin::get_cluster_time() const {
@@ -170,6 +170,24 @@ void LiveTwin::issue_input_time(Callback<Time> done) {
            std::move(done)](const absl::StatusOr<pb::InputTimeReply>& reply) {
         if (!reply.ok()) return done(reply.status());
         done(reply->time());
+      });
+}
+
+void LiveTwin::request_status(Time deadline, Callback<pb::ClusterStatus> done) {
+  const pb::Configuration& known = state_.view.configuration;
+  pb::StatusRequest request;
+  if (known.epoch() != 0) request.set_known_epoch(known.epoch());
+  operator_client_.call_coordinator<pb::ClusterStatus>(
+      request, deadline - context_.get_running_time(),
+      [this, &known, request, deadline,
+       done = std::move(done)](absl::StatusOr<pb::ClusterStatus> status) {
+        if (status.ok() && request.has_known_epoch() &&
+            status->configuration().epoch() == request.known_epoch()) {
+          if (known.epoch() != request.known_epoch())
+            return request_status(deadline, done);
+          *status->mutable_configuration() = known;
+        }
+        done(std::move(status));
       });
 }
 

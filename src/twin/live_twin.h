@@ -123,6 +123,8 @@ class LiveTwin : public TwinService {
                     RequestCheck check_awaited);
   // Fails if this node lacks what the coordinator has reported.
   absl::StatusOr<Time> update_readable_time();
+  // Calls the coordinator, until the running time `deadline`.
+  void request_status(Time deadline, Callback<pb::ClusterStatus> done);
   void send_own_status(const absl::Status& error,
                        const Callback<pb::ClusterStatus>& done) const;
   void query_committed(HistoryQuery query, Callback<HistoryResult> done);

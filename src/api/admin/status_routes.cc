@@ -5,6 +5,7 @@
 #include <set>
 
 #include "absl/strings/ascii.h"
+#include "absl/strings/str_cat.h"
 #include "api/admin/cluster_monitor.h"
 #include "api/admin/settings_json.h"
 #include "api/admin/shared_response.h"
@@ -261,7 +262,8 @@ class StatusHandler {
     context_.service.get_status(responder.on_result<pb::ClusterStatus>(
         [this, responder](pb::ClusterStatus status) {
           response_.set_interval(compute_status_interval(status));
-          if (status.healthy())
+          if (!needs_reachability_probe(
+                  status, list_cluster_nodes(context_.service).size()))
             return send_status(context_, responder, std::move(status), {});
           probe_->find_unreachable_nodes(std::bind_front(
               send_status, std::ref(context_), responder, std::move(status)));
@@ -282,21 +284,30 @@ absl::Status get_commit(ApiContext& context, HttpRequest& /*request*/,
   return absl::OkStatus();
 }
 
-json describe_routing(const pb::Configuration& configuration) {
-  json nodes = json::array();
-  for (const pb::Member& member : configuration.members()) {
-    nodes.push_back(describe_member(member));
-  }
-  json primaries = json::array();
-  json standbys = json::array();
-  for (const pb::LpPlacement& lp : configuration.lps()) {
-    primaries.push_back(lp.replicas(0));
-    standbys.push_back(lp.replicas(1 % lp.replicas_size()));
-  }
-  return {{"epoch", configuration.epoch()},
-          {"nodes", std::move(nodes)},
-          {"lp_primaries", std::move(primaries)},
-          {"lp_standbys", std::move(standbys)}};
+// Each epoch makes all nodes write this, so it builds no tree of JSON values.
+std::string format_routing(const pb::Configuration& configuration) {
+  std::string text = fmt::format(R"({{"epoch":{})", configuration.epoch());
+  const auto append_list = [&text](const char* name, const auto& entries,
+                                   const auto& append_entry) {
+    absl::StrAppend(&text, ",\"", name, "\":[");
+    for (const auto& entry : entries) {
+      append_entry(entry);
+      text += ',';
+    }
+    if (!entries.empty()) text.pop_back();
+    text += ']';
+  };
+  append_list("lp_primaries", configuration.lps(),
+              [&](const auto& lp) { absl::StrAppend(&text, lp.replicas(0)); });
+  append_list("lp_standbys", configuration.lps(), [&](const auto& lp) {
+    absl::StrAppend(&text, lp.replicas(1 % lp.replicas_size()));
+  });
+  append_list("nodes", configuration.members(), [&](const auto& member) {
+    absl::StrAppend(&text, R"({"index":)", member.index(), R"(,"state":")",
+                    get_state_name(get_reported_state(member)), R"(","url":)",
+                    serialize_json(member.url()), "}");
+  });
+  return text + "}\n";
 }
 
 // Every gateway polls the routing, so it is serialized once for each epoch.
@@ -308,7 +319,7 @@ struct RoutingHandler {
       return absl::UnavailableError("this node knows no placement yet");
     }
     if (std::exchange(epoch, configuration.epoch()) != configuration.epoch()) {
-      response = create_json_response(describe_routing(configuration));
+      response.body = format_routing(configuration);
     }
     responder.send_response(response);
     return absl::OkStatus();

@@ -13,7 +13,8 @@ namespace {
 using ::testing::ElementsAre;
 
 pb::NodeUpdate parse_content(const pb::UpdateBatch& batch) {
-  return parse_message<pb::NodeUpdate>(batch.updates(0).content());
+  return parse_message<pb::NodeUpdate>(
+      batch.contents().substr(0, batch.content_sizes(0)));
 }
 
 // Node 0 is the root, and node 1 its child.
@@ -41,17 +42,11 @@ class TreeRelayTest : public ::testing::Test {
       std::uint64_t epoch, const std::vector<std::uint64_t>& sequences) {
     pb::UpdateBatch batch;
     batch.set_epoch(epoch);
-    for (const std::uint64_t sequence : sequences) {
-      pb::NodeUpdate& update = *batch.add_updates();
-      update.set_epoch(epoch);
-      update.set_sequence(sequence);
-    }
+    for (const std::uint64_t sequence : sequences)
+      append_update({.epoch = epoch, .sequence = sequence}, batch);
     root_tree_.receive_updates(1, batch);
     batch = root_tree_.flush_updates(source_reports_);
-    std::vector<std::uint64_t> accepted;
-    for (const auto& update : batch.updates())
-      accepted.push_back(update.sequence());
-    return accepted;
+    return {batch.sequences().begin(), batch.sequences().end()};
   }
 
   ScriptedCluster cluster_;

@@ -1,4 +1,5 @@
 #include "cluster/revision.pb.h"
+#include "commit/update_batch.h"
 #include "consensus/register.pb.h"
 #include "history/codec.h"
 #include "ingest/ingest.pb.h"
@@ -229,14 +230,13 @@ TEST_F(StaleNodeTest, AFormerRetentionDoesNotHideMissingSegments) {
   std::optional<std::uint64_t> first_count;
   cluster.get_network().observe_messages<pb::UpdateBatch>(
       [&](const pb::UpdateBatch& batch) {
-        for (const pb::NodeUpdate& update : batch.updates()) {
-          const auto content = parse_message<pb::NodeUpdate>(update.content());
-          for (const pb::Report& report : content.reports()) {
+        visit_updates(batch, [&](const pb::NodeUpdate& update) {
+          for (const pb::Report& report : update.reports()) {
             if (update.node() == kReturningNode && report.wave() > 0 &&
                 !first_count)
               first_count = report.missing_segment_count();
           }
-        }
+        });
       });
   cluster.get_network().heal_links();
   ASSERT_TRUE(

@@ -144,7 +144,7 @@ MUTATIONS = [
     Mutation(
         "accept_update_after_gap",
         "commit/tree_relay.cc",
-        "update.sequence() != next_sequence",
+        "update.sequence != next_sequence",
         "!MUTANT && ORIGINAL",
     ),
     Mutation(
