@@ -13,9 +13,9 @@ constexpr int kMaxRevocationsPerSecond = 400;
 constexpr Duration kMaxRevocationBacklog = 3 * kSecond;
 constexpr Duration kGrantSuspension = 30 * kSecond;
 // A commit by grants needs all primaries. In a larger cluster, each has a share
-// of under two revocations a second, and some primary always exceeds that. See
+// of under one revocation a second, and some primary always exceeds that. See
 // journal/thousand-nodes.md.
-constexpr int kMaxGrantingMemberCount = kMaxRevocationsPerSecond / 2;
+constexpr int kMaxGrantingMemberCount = kMaxRevocationsPerSecond;
 // How far a source's clock may be ahead; less than history is written ahead.
 constexpr Duration kMaxGrantLead = 150 * kMillisecond;
 

@@ -30,11 +30,11 @@ Proposer::Proposer(const NodeContext& context, ClockObserver on_clock_sample,
   request_grants(Phase::kPoll, pb::PollRequest());
 }
 
-std::optional<Proposer::Handover> Proposer::create_handover() const {
+std::optional<Proposer::Handover> Proposer::create_handover() {
   const Time oldest_time = context_.clock.get_monotonic_time() -
                            2 * context_.get_heartbeat_interval();
   std::uint32_t supporter_count = 0;
-  Handover handover{value_, state_, waiters_.empty()};
+  Handover handover{value_, std::move(state_), waiters_.empty()};
   for (const auto& [voter, link] : voters_) {
     if (link.request_time >= oldest_time) ++supporter_count;
     if (link.has_state) handover.voters_with_state.insert(voter);

@@ -43,7 +43,8 @@ class Proposer {
 
   // Returns nothing unless a quorum has just supported this proposer. Without a
   // poll, a node that is cut off would depose its successor when it returns.
-  std::optional<Handover> create_handover() const;
+  // It moves the state out, so only the destructor may follow.
+  std::optional<Handover> create_handover();
 
   // Whether no other ballot was won since that of the constructor's `handover`.
   // Requires: on_elected has run.

@@ -67,11 +67,11 @@ Coordinator::Coordinator(const NodeContext& context, CoordinatorState& state,
   clock_.reset_bound();
 }
 
-Coordinator::Handover Coordinator::create_handover() const {
+Coordinator::Handover Coordinator::create_handover() {
   Handover handover{proposer_.create_handover()};
   if (has_ended_for_placement_ && machine_.get_phase() != Phase::kBlocked &&
       (!driver_ || (driver_->may_continue_terms() && switcher_->is_idle()))) {
-    handover.last_epoch = {configuration_,
+    handover.last_epoch = {std::move(configuration_),
                            driver_ ? driver_->get_waves() : earlier_waves_};
   }
   return handover;

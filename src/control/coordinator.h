@@ -55,7 +55,8 @@ class Coordinator {
   bool has_resigned() const {
     return machine_.get_outcome() == Outcome::kResign;
   }
-  Handover create_handover() const;
+  // Moves the configurations out. Requires: should_continue().
+  Handover create_handover();
   bool has_ballot() const { return proposer_.has_ballot(); }
   // Whether the epoch is activated; the functions below require it.
   bool is_running() const { return driver_.has_value(); }

@@ -167,6 +167,10 @@ void place_in_zones(const pb::Configuration& previous,
 const pb::Member* find_member(const pb::Configuration& configuration,
                               NodeIndex node) {
   const auto& members = configuration.members();
+  // The indexes usually have no gap.
+  if (const auto position = static_cast<int>(node);
+      std::cmp_less(node, members.size()) && members[position].index() == node)
+    return &members[position];
   const auto member =
       std::lower_bound(members.begin(), members.end(), node,
                        [](const pb::Member& entry, NodeIndex index) {

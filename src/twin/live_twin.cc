@@ -136,7 +136,15 @@ void LiveTwin::close_source(std::string source, StatusCallback done,
   pb::CloseSourceRequest request;
   request.set_source(std::move(source));
   request.mutable_areas()->mutable_names()->Add(areas.begin(), areas.end());
-  send_command(request, std::move(done), std::move(check_awaited));
+  send_fenced_request<pb::Empty>(
+      context_.tasks, context_.create_request_schedule(),
+      [this](const auto& message, Duration timeout, auto reply) {
+        command_relay_.call_coordinator(message, timeout, std::move(reply));
+      },
+      request, std::move(check_awaited),
+      [done = std::move(done)](const absl::StatusOr<pb::Empty>& reply) {
+        done(reply.status());
+      });
 }
 
 void LiveTwin::get_commit_point(Callback<Time> done) {

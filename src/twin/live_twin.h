@@ -7,6 +7,7 @@
 
 #include "cluster/coordinator_client.h"
 #include "commit/commit_reader.h"
+#include "control/command_relay.h"
 #include "control/control_node.h"
 #include "ingest/reading_router.h"
 #include "ingest/series_registry.h"
@@ -136,6 +137,7 @@ class LiveTwin : public TwinService {
   std::uint64_t routes_epoch_ = 0;
   std::optional<ControlNode> control_node_;
   CoordinatorClient coordinator_;
+  CommandRelay command_relay_{context_, state_.view, coordinator_};
   // For the calls that the coordinator of a stopped cluster still serves. In
   // coordinator_'s queue they would time out behind the calls that it refuses.
   CoordinatorClient operator_client_;
