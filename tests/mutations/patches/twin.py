@@ -30,8 +30,8 @@ MUTATIONS = [
     Mutation(
         "queue_status_behind_refused_calls",
         "twin/live_twin.cc",
-        "operator_client_.call_coordinator(request, timeout,",
-        "(MUTANT ? coordinator_ : operator_client_).call_coordinator(request, timeout,",
+        "operator_client_.call_coordinator<",
+        "(MUTANT ? coordinator_ : operator_client_).call_coordinator<",
     ),
     Mutation(
         "ignore_announced_commit_point",
