@@ -2,3 +2,110 @@
 
 **Question.** Where does the main job's lag go on 80 machines, what did the fixes since 436a7b59 cost there, and why do five machines fall behind at 300,000 readings/s?
 One 32-core host cannot run 80 nodes under what-ifs, and only real machines have the network's work on the node's core. 80 and 5 one-core machines, each with a client, are the smallest clusters that answer this.
+
+**Method.** The machines are virtual, and their traffic passes through tunnels that use the same core at a higher priority. The 80 are in three zones. Every run has a new cluster with TLS,
+`lateness` 0, the reference plant, and an eight-core client. [Performance](../docs/performance.md#noisy-machines-and-churn) has the commands of the job. These run beside them:
+
+```sh
+bench/machine_sampler.py --start UNIX_TIME --duration 150 > machine-INDEX.jsonl          # on each machine
+bench/watermark_sampler.py --url URL --start UNIX_TIME --duration 150 > watermarks.jsonl    # on the client
+bench/time_profile.py --machines machine-*.jsonl --watermarks watermarks.jsonl
+```
+
+**The limit is about 155 ms.** A gateway sends the watermark for an instant up to 145 ms after it: its flush interval plus its allowance.
+The write to three members, the report, the register's write and the read then take four round trips of 2 ms and two syncs.
+
+## The main job at 436a7b59
+
+One run of each case. 0.15 to 0.16% of the readings were refused.
+
+| | Feed alone, 50 s | 20 planners, 90 s | And stalls and churn, 150 s |
+|---|---|---|---|
+| Lag p50 / p99 / highest, ms | 169 / 223 / 270 | 171 / 267 / 370 | 188 / 505 / 1,065 |
+| What-if wait, p50 / worst, s | | 2.6 / 2.9 | 4.2 / 20 |
+| Epochs | 0 | 15 | 113 |
+| The median machine is idle | 76% | 67% | 54% |
+
+## The main job at a38c192c
+
+Another set of machines, on which a node's work took about a quarter longer. One run of each case; `verify` agreed on 10 s of the first two, and on 30 s of the third, with a kill, a pause and the coordinator's cut.
+
+| | Feed alone, 50 s | 20 planners, 90 s | And stalls and churn, 150 s | 436a7b59 on this set, the same |
+|---|---|---|---|---|
+| Lag p50 / p99 / highest, ms | 171 / 236 / 372 | 176 / 276 / 419 | 209 / **1,327** / 1,615 | 207 / 944 / 1,395 |
+| p99 over the limit | 1.5 | 1.8 | **8.6** | 6.1 |
+| A request of readings, p50 / p99, ms | 7 / 50 | 9 / 80 | 9 / 143 | 9 / 155 |
+| Refused | 0.16% | 0.16% | 0.13% | 0.13% |
+| What-if wait, p50 / worst, s | | 2.6 / 6.3 | 7.0 / 19 | 5.8 / 23 |
+| Epochs; nodes found silent; injected faults | 2; 1; 0 | 7; 5; 0 | 88; 376; 15 | 90; 410; 15 |
+| Steal time: median machine, worst, client | 1%, 18%, 2% | 1%, 36%, 15% | 2%, 20%, 7% | 2%, 31%, 5% |
+
+The phases are ages in the coordinator's status: the median, and the mean of the slowest 1% of the samples. A node answers four such requests a second at this size, so that 1% is only 3 to 6 samples.
+
+| Time after an instant, ms | Feed alone | 20 planners | And stalls and churn |
+|---|---|---|---|
+| Half of the 80 gateways' watermarks have passed it | 87; 121 | 90; 106 | 85; 330 |
+| 90% have | 127; 164 | 131; 150 | 128; 699 |
+| The last has, by the sources' own reports | 156; 206 | 163; 254 | 172; 1,028 |
+| It is committed | 137; 207 | 142; 235 | 159; 1,248 |
+
+| Share of the median machine's core (the highest) | Feed alone | 20 planners | And stalls and churn |
+|---|---|---|---|
+| Protocol thread | 7% (19%) | 10% (18%) | 11% (17%) |
+| What-ifs and the forecast | 0% (27%) | 15% (20%) | 15% (22%) |
+| Sending and receiving outside the node, with the samplers | 13% (47%) | 22% (45%) | 22% (42%) |
+| Disk threads, and waiting for the disk | 2% | 2% | 2% |
+| Idle (the lowest) | 72% (26%) | 50% (28%) | 47% (26%) |
+| Protocol thread in the run queue; part of the above | 5% (35%) | 10% (34%) | 12% (37%) |
+
+### Why the last ones were last
+
+A throwaway patch logged what the coordinator waited for, every 5 ms while the commit point was over 180 ms old. It also logged each node's late ticks with their run and run-queue times, and the feed's slow requests.
+Each sample above 310 ms is divided among the states of the time since its lag was 180 ms. A node is *stalled* if its thread was neither running nor runnable for most of a late tick, and otherwise *busy*.
+
+| Commit waited for | a38c192c: 27% of the samples | Without the suspicion of zones: 20% |
+|---|---|---|
+| A busy coordinator, mostly in the run queue | 20% | 16% |
+| A stalled coordinator | 14% | 12% |
+| The register's write | 8% | 9% |
+| An epoch's election, health check and activation | 15% | 11% |
+| Its recovery; of that, for a stalled primary | 11%; 2% | 9%; 1% |
+| A stalled or busy primary, before it is replaced | 11% | 16% |
+| Grants, waves and watermarks of running nodes; of that, within 150 ms of an activation | 17%; 4% | 23%; 5% |
+| A read, or the election's timeout | 5% | 4% |
+| Lag p99, ms | 1,557 | 792 |
+
+**The coordinator's machine is the bottleneck, although the median machine is half idle.** It handles 3,500 packets a second, a relay 1,640, and a leaf 565. Its ticks were late by 25 to 90 ms,
+of which its thread typically ran for 5 and spent the rest in the run queue, behind its machine's packets.
+
+| The coordinator's packets | A second |
+|---|---|
+| Updates from its children | 1,250 |
+| Replies, in both directions | 970 |
+| Appends, as a member of logs | 250 |
+| Writes to the register; waves; reads of its ballot | 230; 200; 160 |
+| Failure reports; pings | 90; 120 |
+
+- **The worst episodes came from the zones.** A health check suspected every node of a zone in which two were suspected. Noisy machines meet that condition all the time.
+  The coordinator then sent up to 79 probes of 9,000 bytes, read the replies late, and demoted up to 63 healthy nodes at once. Its peers found it silent, it resigned, and its successor did the same.
+- For the next 60 s most nodes were demoted, so a demotion no longer kept primaries off the noisy ones.
+- The takeover timeout was off in nearly all samples, because the median recovery took 69 ms. The median primary's own work was 13 ms of that.
+- 36 of 115 epochs restarted all terms: 12 with a new coordinator, 13 with the same, and 11 as repetitions. One cause is a register write in flight at the epoch's end. A recovery of 60 terms usually meets another stall.
+- **A wrong guess:** that most slow commits wait for a gateway's own stalled primary. That is a tenth of the time.
+
+## Five machines at a38c192c
+
+300,000 readings/s for 40 s, on two sets. The builds took turns.
+
+| | 7ffd00f, eight runs | 436a7b59, two runs | a38c192c, eight runs |
+|---|---|---|---|
+| Lag p50, ms | 213 to 237 | 521; 530 | 517 to 10,302 |
+| Lag p99, ms | 288 to 461 | 2,296; 3,338 | 2,909 to 15,012 |
+| Epochs | 0 | 2; 5 | 1 to 8 |
+| The feed's retries | 28 to 125 | 774; 884 | 1,058 to 1,999 |
+| Refused | 0.08% | 0.05% | 0 to 0.04% |
+| The median node's share of its core | 41 to 45% | 49 to 50% | 44 to 54% |
+| The median machine's steal time | 1 to 3% | 5 to 6% | 4 to 8% |
+
+**Machines are busy.** The network takes another quarter of each core, so 7ffd00f leaves the busiest machine about 20% of idle time. The first nodes are found silent within 3 s of the feed's start.
+Their demotion lasts 60 s, and moves their work to nodes that have no time for it. In one run, four of five were demoted, and the fifth had no idle time while the others had half.
