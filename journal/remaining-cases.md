@@ -21,7 +21,7 @@ The fixes of version 6 added further cases, which their authors read from the co
 | An OPC UA bridge that is killed after it has stored values, but before it holds, starts no outage | [opcua_outage_without_hold](bugs/opcua_outage_without_hold.md) |
 | An OPC UA backlog in one message that takes over `max_hold` + 7 s can cost the hold | [opcua_reconnects_and_gaps](bugs/opcua_reconnects_and_gaps.md) |
 | A table with an unknown header above another one passes for title rows | [table_cells_are_misread](bugs/table_cells_are_misread.md) |
-| `feed` misses a resend or correction whose response is lost, if it and a later reading are sealed before the retry | [feed-miscounts-resends](bugs/feed-miscounts-resends.md) |
+| `feed` misses a resend or correction whose response is lost, if it is sealed and the primary restarts before the retry | [feed_misses_resends_of_late_readings](bugs/feed_misses_resends_of_late_readings.md) |
 | An edit within 64 jobs of the upgrade to version 6 keeps a line's outdated cycle factor | [estimates_outlive_their_origin](bugs/estimates_outlive_their_origin.md) |
 | Alternatives whose changes end at different times are all judged from the last one | [settling](settling.md#limits) |
 | Repeated overloads can exceed `memory_budget`, since queries, repairs, backups and the log hold a whole compressed segment or tail | [overload_exceeds_memory](bugs/overload_exceeds_memory.md) |

@@ -7,6 +7,4 @@
 - **Test.** `test_counts_each_resend_once` in `tests/end_to_end/connectors/test_feed_faults.py`.
 - **Cost.** Memory for up to 1,000,000 identities.
 - **Fixed since.** A correction was listed only in the response to the first attempt, which may be lost. The primary now searches its tail and checkpoint
-  for the resends of each duplicate; see `ARetryListsTheCorrectionOfItsFirstAttempt`. It does not decode sealed segments for that,
-  so a retry omits a correction that is sealed together with a later reading of its sensor. History has it in any case.
-  [Three further causes](feed_misses_resends_of_late_readings.md) concerned late readings.
+  for the resends of each duplicate; see `ARetryListsTheCorrectionOfItsFirstAttempt`. [A later fix](feed_misses_resends_of_late_readings.md) covers sealed resends and late readings.

@@ -77,12 +77,14 @@ SegmentSealer::Result SegmentSealer::finish_sealing(Segment& tail,
   if (span != nullptr) tail.packed_history = span->remainder();
   if (!tail.changes.empty() || !tail.events.empty()) unpack_remainder(tail);
   return {std::move(prefix_), std::move(encoded),
-          tail.readings.erase_prefix(remaining.last)};
+          tail.readings.erase_prefix(remaining.last), std::move(resends_)};
 }
 
 void SegmentSealer::apply_readings(ReadingRange readings) {
   if (readings.first == readings.last) return;
-  reading_digest_ += hash_readings(readings);
+  const ReadingTotals totals = readings.first.compute_totals(readings.last);
+  reading_digest_ += totals.digest;
+  if (totals.resend_count > 0) keep_recent_resends(readings, resends_);
   update_last_readings(readings, last_readings_);
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <deque>
 #include <string>
 #include <vector>
 
@@ -12,6 +13,19 @@ namespace twinwarp {
 
 namespace pb {
 class Span;
+}
+
+// Appends the resends among `readings` to `resends`, which keeps the newest
+// 256.
+template <typename Readings>
+void keep_recent_resends(const Readings& readings,
+                         std::deque<Reading>& resends) {
+  constexpr std::size_t kMaxResendCount = 256;
+  for (const Reading& reading : readings) {
+    if (!reading.value.is_resent()) continue;
+    if (resends.size() == kMaxResendCount) resends.pop_front();
+    resends.push_back(reading);
+  }
 }
 
 // Splits the history through `end_time`, which is committed, off a tail, in
@@ -39,6 +53,8 @@ class SegmentSealer {
     std::string encoded;
     // See ReadingSet::erase_prefix.
     std::vector<ReadingChunk> erased_chunks;
+    // See keep_recent_resends.
+    std::deque<Reading> resends;
   };
   // Moves the checkpoint of `tail` to `end_time`. Must be the last call, with
   // the same `span`.
@@ -50,9 +66,10 @@ class SegmentSealer {
   SegmentEncoder encoder_;
   SpilledPrefix prefix_;
   bool is_discarding_ = false;
-  // Both include the readings that are encoded so far.
+  // These include the readings that are encoded so far.
   std::uint64_t reading_digest_;
   std::vector<Reading> last_readings_;
+  std::deque<Reading> resends_;
 };
 
 }  // namespace twinwarp

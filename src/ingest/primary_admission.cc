@@ -453,8 +453,9 @@ void PrimaryAdmission::report_stored_resends(
   };
   std::ranges::for_each(request.resends, record_resend);
   for (const auto& [lp, indexes] : lp_indexes) {
+    const Replica& replica = *replicas_.find_replica(lp);
     std::ranges::copy_if(
-        search_resends(readings, indexes, replicas_.find_replica(lp)->tail),
+        search_resends(readings, indexes, replica.tail, replica.sealed_resends),
         std::back_inserter(request.resends), record_resend);
   }
 }

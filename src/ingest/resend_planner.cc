@@ -80,7 +80,8 @@ SensorHistories search_histories(std::span<const Reading> candidates,
 
 std::vector<Resend> search_resends(std::span<const Reading> readings,
                                    std::span<const std::uint32_t> indexes,
-                                   const Segment& tail) {
+                                   const Segment& tail,
+                                   const std::deque<Reading>& sealed_resends) {
   // The indexes by time, for the sensors whose older readings still matter.
   absl::flat_hash_map<SensorIndex, std::multimap<Time, std::uint32_t>> pending;
   for (const std::uint32_t index : indexes)
@@ -105,6 +106,9 @@ std::vector<Resend> search_resends(std::span<const Reading> readings,
     }
     return !pending.empty();
   };
+  for (const Reading& resend : sealed_resends) {
+    if (is_pending(resend.sensor)) record_reading(resend);
+  }
   search_tail(tail, is_pending, record_reading);
   return resends;
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <deque>
 #include <map>
 #include <optional>
 #include <set>
@@ -32,10 +33,12 @@ using SensorHistories = absl::flat_hash_map<SensorIndex, SensorHistory>;
 SensorHistories search_histories(std::span<const Reading> candidates,
                                  const Segment& tail);
 
-// Returns the resends in `tail` that repeat one of the `readings` at `indexes`.
+// Returns the resends in `tail` and `sealed_resends` that repeat one of the
+// `readings` at `indexes`, some of them twice.
 std::vector<Resend> search_resends(std::span<const Reading> readings,
                                    std::span<const std::uint32_t> indexes,
-                                   const Segment& tail);
+                                   const Segment& tail,
+                                   const std::deque<Reading>& sealed_resends);
 
 // Returns the indexes of the readings that `options` select. Each is the newest
 // of its sensor among those, and no later reading of the same time follows it.

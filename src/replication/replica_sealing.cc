@@ -192,8 +192,9 @@ void ReplicaStore::store_first_segment(Replica& replica) {
   Segment& tail = replica.tail;
   const std::size_t initial_count = tail.readings.size();
   const pb::Span* const span = find_first_span(replica);
-  auto [prefix, encoded, erased_chunks] =
+  auto [prefix, encoded, erased_chunks, resends] =
       replica.sealer->finish_sealing(tail, span);
+  keep_recent_resends(resends, replica.sealed_resends);
   const SegmentId first = replica.id;
   if (span != nullptr) {
     replica.id = context_.get_layout().find_segment(first.lp, span->end_time());

@@ -75,6 +75,8 @@ struct Replica {
   // The numbers of readings and segments sealed since that record.
   std::size_t sealed_reading_count = 0;
   std::size_t sealed_segment_count = 0;
+  // The last ones before the tail, for the responses to retries.
+  std::deque<Reading> sealed_resends;
   // Present while segment `id` is being sealed.
   std::optional<SegmentSealer> sealer;
 };

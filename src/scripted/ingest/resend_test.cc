@@ -114,6 +114,19 @@ TEST_F(ResendTest, ARetryWithANewerLateReadingListsBothResends) {
   EXPECT_EQ(list_values().size(), 2);
 }
 
+TEST_F(ResendTest, ARetryListsAResendThatIsSealedWithALaterReading) {
+  ScriptedCluster& cluster = start_cluster();
+  const Time time = read_commit_point(0).value();
+  const Resend first = write_number(time, 1).resends.at(0);
+  write_number(cluster.get_time(), 2);
+  ASSERT_TRUE(wait_for_commit(0, kMinute));
+
+  const IngestResult retry = write_number(time, 1);
+
+  ASSERT_EQ(retry.resends.size(), 1);
+  EXPECT_EQ(retry.resends[0].time, first.time);
+}
+
 TEST_F(ResendTest, NoCorrectionTakesTheIdentityOfAHighSequence) {
   constexpr std::uint32_t kSequence = 4'290'000'000;
   const Time time = start_cluster().get_time() + kSecond;
