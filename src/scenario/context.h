@@ -50,6 +50,22 @@ struct ScenarioContext {
         std::move(done), request.plant_delta());
   }
 
+  // Whether an attempt was recently abandoned while `node` was starved.
+  bool is_known_starved(NodeIndex node) const {
+    const auto entry = starvation_end_times.find(node);
+    return entry != starvation_end_times.end() &&
+           get_monotonic_time() < entry->second;
+  }
+
+  // Returns the commit lag beyond the 2 s of a healthy cluster, as far as
+  // more frequent forecasts can compensate for it.
+  Duration get_excess_commit_lag() const {
+    const Time commit_point = twin.get_statistics().commit_point;
+    const Time now = twin.get_cluster_time().value_or(commit_point);
+    return std::clamp<Duration>(now - commit_point - 2 * kSecond, 0,
+                                45 * kSecond);
+  }
+
   // Returns a value that differs from all others in the cluster.
   std::uint64_t generate_id() { return ++last_id; }
 
@@ -97,6 +113,7 @@ struct ScenarioContext {
   bool is_dispatch_due = false;
   // Set while a scheduler is destroyed, whose runs the next one recovers.
   bool is_handing_over = false;
+  std::map<NodeIndex, Time> starvation_end_times;
   ForkRelayTree fork_relays;
   RunCostModel run_costs{twin.get_model().object_lps,
                          twin.get_model().lp_count};

@@ -28,6 +28,9 @@ class Executor {
 
   // Never blocks. Tasks start in the order of submission.
   virtual void submit_task(Task task) = 0;
+
+  // Whether its latest tasks got almost no CPU time.
+  virtual bool is_starved() const { return false; }
 };
 
 // Drops a reference within a task, so that the protocol thread does not run a
@@ -45,6 +48,8 @@ class InlineExecutor : public Executor {
   std::size_t get_thread_count() const override { return 1; }
   void submit_task(Task task) override { tasks_.push_back(std::move(task)); }
   bool has_tasks() const { return !tasks_.empty(); }
+  bool is_starved() const override { return is_starved_; }
+  void set_starved(bool is_starved) { is_starved_ = is_starved; }
 
   // Runs the oldest task, if there is one. Returns whether tasks remain.
   bool run_pending_work() {
@@ -58,6 +63,7 @@ class InlineExecutor : public Executor {
 
  private:
   std::deque<Task> tasks_;
+  bool is_starved_ = false;
 };
 
 }  // namespace twinwarp

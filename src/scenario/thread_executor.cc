@@ -92,6 +92,22 @@ void ThreadExecutor::record_tick(Duration interval) {
   if (pending_count_ == 0) return;
   duty_controller_.record_interval(length, length - interval - busy_duration);
   duty_ = std::min(duty_controller_.get_duty(), max_duty_);
+  // A stall of the whole process counts as one interval.
+  const Duration worker_cpu_time = read_worker_cpu_time();
+  starvation_meter_.record_interval(
+      interval,
+      worker_cpu_time - std::exchange(last_worker_cpu_time_, worker_cpu_time));
+}
+
+Duration ThreadExecutor::read_worker_cpu_time() {
+  Duration cpu_time = 0;
+  for (std::thread& thread : threads_) {
+    clockid_t clock_id = 0;
+    TWINWARP_CHECK(pthread_getcpuclockid(thread.native_handle(), &clock_id) ==
+                   0);
+    cpu_time += read_system_clock(clock_id);
+  }
+  return cpu_time;
 }
 
 void ThreadExecutor::run_thread() {

@@ -12,6 +12,7 @@
 #include "base/system_clock.h"
 #include "scenario/duty_controller.h"
 #include "scenario/executor.h"
+#include "scenario/starvation_meter.h"
 
 namespace twinwarp {
 
@@ -36,6 +37,7 @@ class ThreadExecutor : public Executor {
 
   std::size_t get_thread_count() const override { return threads_.size(); }
   void submit_task(Task task) override;
+  bool is_starved() const override { return starvation_meter_.is_starved(); }
 
   // A non-blocking descriptor, owned by this object, that is readable while
   // run_completions has work.
@@ -58,6 +60,8 @@ class ThreadExecutor : public Executor {
   Task* pop_submitted_task();
   void push_completed_task(Task* task);
   void run_thread();
+  // Unlike Times::running, it includes the tasks in progress.
+  Duration read_worker_cpu_time();
 
   // The queues own their tasks.
   boost::lockfree::spsc_queue<Task*> submitted_tasks_;
@@ -80,6 +84,8 @@ class ThreadExecutor : public Executor {
   std::size_t pending_count_ = 0;
   Time last_tick_time_ = clock_.get_monotonic_time();
   Duration last_tick_cpu_time_ = 0;
+  StarvationMeter starvation_meter_;
+  Duration last_worker_cpu_time_ = 0;
   std::vector<std::thread> threads_;
 };
 

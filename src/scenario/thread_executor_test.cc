@@ -44,5 +44,31 @@ TEST(ThreadExecutorTest, ABacklogStartsInTheOrderOfSubmission) {
   EXPECT_TRUE(std::ranges::is_sorted(indexes));
 }
 
+TEST(ThreadExecutorTest, IsStarvedWhileAPendingTaskGetsNoCpuTime) {
+  std::atomic<bool> is_released = false;
+  ThreadExecutor executor(1);
+  executor.record_tick(kMinute);
+  EXPECT_FALSE(executor.is_starved());
+  executor.submit_task({[&] { is_released.wait(false); }, [] {}});
+
+  executor.record_tick(kMinute);
+
+  EXPECT_TRUE(executor.is_starved());
+  is_released = true;
+  is_released.notify_one();
+}
+
+TEST(StarvationMeterTest, SeparatesAStarvedThreadFromASlowOne) {
+  StarvationMeter meter;
+  const auto record_second = [&](Duration cpu_time) {
+    for (int count = 0; count < 100; ++count)
+      meter.record_interval(kSecond / 100, cpu_time / 100);
+    return meter.is_starved();
+  };
+  EXPECT_FALSE(record_second(100 * kMillisecond));
+  EXPECT_TRUE(record_second(10 * kMillisecond));
+  EXPECT_FALSE(record_second(100 * kMillisecond));
+}
+
 }  // namespace
 }  // namespace twinwarp

@@ -81,6 +81,28 @@ TEST(ForecastTest, AnswersReadThatSimulatesLongerThanOneCall) {
   EXPECT_TRUE(absl::IsUnavailable(answer.value().status()));
 }
 
+TEST(ForecastTest, StaysCurrentWithALargeLateness) {
+  Environment environment(0);
+  Parameters parameters = create_parameters();
+  parameters.forecast_horizon = kSecond;
+  parameters.settings.set_lateness(20 * kSecond);
+  const TestModel model =
+      create_plant_model(parameters.lp_count, environment.get_random());
+  SimulatedCluster cluster(environment, parameters, model);
+  cluster.create_cluster();
+  environment.run_for(25 * kSecond);
+
+  for (int second = 0; second < 50; ++second) {
+    environment.run_for(kSecond);
+    const auto forecast =
+        cluster.get_machine(0).get_scenarios().read_local_forecast(
+            [](const pb::ScenarioRecord&) { return true; });
+    ASSERT_TRUE(forecast.has_value());
+    ASSERT_LE(environment.get_time() - forecast->request().fork_time(),
+              kMinute);
+  }
+}
+
 // The memory of its node fits one run, also with the forecast's extension.
 class SingleRunMemoryTest : public ScenarioFixture {
  protected:

@@ -73,6 +73,7 @@ class Machine::Incarnation : public Clock, public NetworkHandler {
   friend class Machine;
 
   bool run_pending_work() {
+    executor_.set_starved(machine_.is_scenario_starved_);
     for (int count = 0; count < 2 && is_scenario_task_due(); ++count) {
       executor_.run_pending_work();
       next_scenario_task_time_ =

@@ -53,6 +53,10 @@ class Machine {
   void set_scenario_task_interval(Duration interval) {
     scenario_task_interval_ = interval;
   }
+  // What the executor reports; the interval above slows it.
+  void set_scenario_starved(bool is_starved) {
+    is_scenario_starved_ = is_starved;
+  }
   void step_wall_clock(Duration step) { wall_clock_error_ += step; }
   // Requires: `step` is not negative.
   void step_monotonic_clock(Duration step) { monotonic_clock_error_ += step; }
@@ -85,6 +89,7 @@ class Machine {
   bool is_former_ = false;
   Duration event_cost_ = kMicrosecond;
   Duration scenario_task_interval_ = 0;
+  bool is_scenario_starved_ = false;
   int outage_count_ = 0;
   NodeStatistics past_statistics_;
   std::unique_ptr<Incarnation> incarnation_;

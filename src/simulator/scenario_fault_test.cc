@@ -233,6 +233,33 @@ TEST_F(ScenarioFaultTest, SchedulersThatAreOnlyCutOffFailNoScenario) {
   EXPECT_EQ(wait_until_finished(id).state(), pb::ScenarioRecord::DONE);
 }
 
+TEST_F(ScenarioFaultTest, IsolatedSchedulerStartsNoFurtherAttempt) {
+  set_task_intervals(kSecond);
+  pb::ScenarioRequest request = create_request();
+  request.set_horizon(kHour);
+  request.set_sample_interval(kMinute);
+  request.set_engine(pb::ScenarioRequest::TIME_WARP);
+  request.set_worker_count(cluster_.get_node_count());
+  const std::string id = submit_scenario(request);
+  const NodeIndex node = find_scheduler_node();
+  ScenarioService& scenarios = cluster_.get_machine(node).get_scenarios();
+
+  isolate_node(node);
+  environment_.run_for(8 * kSecond);
+
+  ASSERT_EQ(scenarios.get_statistics().unfinished_scenario_count, 1);
+  int message_count = 0;
+  cluster_.get_network().set_observer(
+      [&](NodeIndex sender, NodeIndex, Lane, std::string_view message) {
+        // The specification of a run has its result key.
+        if (sender == node && message.find(id + "/0/0") != message.npos)
+          ++message_count;
+      });
+  environment_.run_for(10 * kSecond);
+  cluster_.get_network().set_observer(nullptr);
+  EXPECT_EQ(message_count, 0);
+}
+
 TEST_F(ScenarioFaultTest, RunThatKeepsLosingANodeBacksOffAndFinishes) {
   set_task_intervals(10 * kSecond);
   pb::ScenarioRequest request = create_request();

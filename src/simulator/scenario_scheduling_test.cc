@@ -20,6 +20,22 @@ class ScenarioSchedulingTest : public ScenarioFixture {
     }
     return count;
   }
+
+  // Returns a machine with a run, other than the scheduler's.
+  Machine& wait_for_worker() {
+    Machine* worker = nullptr;
+    environment_.run_until(kSecond, [&] {
+      for (NodeIndex node = 0; node < cluster_.get_node_count(); ++node) {
+        Machine& machine = cluster_.get_machine(node);
+        if (node != find_scheduler_node() &&
+            machine.get_scenarios().get_statistics().active_worker_count > 0)
+          worker = &machine;
+      }
+      return worker != nullptr;
+    });
+    if (worker == nullptr) throw Violation("no run has started");
+    return *worker;
+  }
 };
 
 TEST_F(ScenarioSchedulingTest, NewSchedulerRecoversUnsavedReplications) {
@@ -131,6 +147,56 @@ TEST_F(ScenarioSchedulingTest, StalledNodeDelaysAnAnswerOnlyBriefly) {
     EXPECT_GT(execution.wall_duration(), kSecond);
     EXPECT_LT(execution.wall_duration(), 3 * kSecond);
   }
+}
+
+TEST_F(ScenarioSchedulingTest, DistributedRunReplacesAStarvedWorker) {
+  set_task_intervals(5 * kMillisecond);
+  pb::ScenarioRequest request = create_request();
+  request.set_horizon(5 * kSecond);
+  request.set_engine(pb::ScenarioRequest::TIME_WARP);
+  const std::string id = submit_scenario(request);
+  Machine& machine = wait_for_worker();
+  const pb::ScenarioRecord expected = wait_until_done(id);
+  const Duration run_duration = expected.execution().wall_duration();
+  machine.set_scenario_task_interval(10 * kSecond);
+  machine.set_scenario_starved(true);
+
+  const pb::ScenarioRecord record = run_scenario(request);
+
+  EXPECT_EQ(record.result(), expected.result());
+  EXPECT_EQ(record.execution().failed_attempt_count(), 1);
+  EXPECT_LT(record.execution().wall_duration(), 4 * kSecond + 2 * run_duration);
+  EXPECT_EQ(run_scenario(request).execution().failed_attempt_count(), 0);
+}
+
+TEST_F(ScenarioSchedulingTest, RunContinuesIfAllWorkersAreStarved) {
+  set_task_intervals(200 * kMillisecond);
+  for (NodeIndex node = 0; node < cluster_.get_node_count(); ++node)
+    cluster_.get_machine(node).set_scenario_starved(true);
+  pb::ScenarioRequest request = create_request();
+  request.set_engine(pb::ScenarioRequest::TIME_WARP);
+  request.set_horizon(5 * kSecond);
+
+  const pb::ScenarioExecution execution = run_scenario(request).execution();
+
+  EXPECT_GT(execution.wall_duration(), 5 * kSecond);
+  EXPECT_EQ(execution.failed_attempt_count(), 0);
+}
+
+TEST_F(ScenarioSchedulingTest, DistributedRunRestartsSoonAfterItStalls) {
+  set_task_intervals(5 * kMillisecond);
+  pb::ScenarioRequest request = create_request();
+  request.set_horizon(5 * kSecond);
+  request.set_engine(pb::ScenarioRequest::TIME_WARP);
+  const std::string id = submit_scenario(request);
+  wait_for_worker().set_scenario_task_interval(kMinute);
+  const Time stall_time = environment_.get_time();
+
+  wait_for_record(id, [](const pb::ScenarioRecord& record) {
+    return record.execution().failed_attempt_count() > 0;
+  });
+
+  EXPECT_LT(environment_.get_time() - stall_time, 4 * kSecond);
 }
 
 TEST_F(ScenarioSchedulingTest, PrecisionHasTheSameResultAfterAFailover) {

@@ -104,8 +104,9 @@ const ScenarioJob* ForecastEnsemble::request_result() {
   is_size_due_ |=
       std::exchange(demand_end_time_, now + kForecastDemandDuration) <= now;
   const Time min_fork_time = std::min<Time>(
-      request_.fork_time(),
-      context_.twin.get_statistics().commit_point - kMaxSupersededEnsembleAge);
+      request_.fork_time(), context_.twin.get_statistics().commit_point -
+                                kMaxSupersededEnsembleAge +
+                                context_.get_excess_commit_lag());
   if (current_ != nullptr &&
       current_->get_request().fork_time() < min_fork_time)
     current_.reset();

@@ -185,7 +185,8 @@ void Forecaster::refresh_forecast() {
   }
   const NodeStatistics statistics = context_.twin.get_statistics();
   const Time commit_point = statistics.commit_point;
-  // During a catch-up, the commit point advances faster than `now`.
+  // During a catch-up, the commit point advances faster than `now`. A forecast
+  // starts as old as the commit lag.
   const bool is_obsolete =
       current_ != nullptr &&
       (current_->find_retained_run() == nullptr ||
@@ -194,7 +195,9 @@ void Forecaster::refresh_forecast() {
              current_->get_request().revision() ||
          live_changes_.get_last_change_time() >
              current_->get_request().fork_time() ||
-         commit_point > current_->get_request().fork_time() + kRefreshPeriod)));
+         commit_point > current_->get_request().fork_time() + kRefreshPeriod -
+                            2 * run_duration_ -
+                            context_.get_excess_commit_lag())));
   // A catch-up would pass the forecast before it is finished.
   if (horizon_ == 0 || statistics.is_in_bulk_step || next_ != nullptr ||
       !statistics.is_ready || (now < refresh_time_ && !is_obsolete) ||

@@ -20,6 +20,7 @@ namespace {
 constexpr Duration kLeaseDuration = 3 * kSecond;
 // A run with a result key waits this long for the next scheduler.
 constexpr Duration kOrphanDuration = 15 * kSecond;
+constexpr Duration kStarvationReportLifetime = 4 * kRunPollInterval;
 // A suspended run gets one task in this interval.
 constexpr Duration kBackgroundSliceInterval = 200 * kMillisecond;
 // These caches get one in this many bytes of the memory limit.
@@ -112,6 +113,9 @@ struct RunHost::Run {
   std::shared_ptr<Checkpoints> checkpoints;
   std::size_t checkpoint_bytes = 0;
 
+  // On worker 0: when each node last reported that.
+  std::map<NodeIndex, Time> starvation_times;
+
   pb::RunStatus status;
   Callback<pb::RunStatus> poll_reply;
   Time poll_end_time = 0;
@@ -184,6 +188,9 @@ void RunHost::handle_message(NodeIndex sender, pb::RunMessage& message) {
       return record_failure(run, message.failure());
     case pb::RunMessage::kDriverMessage:
       return deliver_driver_message(run, sender, message.driver_message());
+    case pb::RunMessage::kIsStarved:
+      run.starvation_times[sender] = context_.get_monotonic_time();
+      return;
     case pb::RunMessage::BODY_NOT_SET:
       return;
   }
@@ -392,6 +399,7 @@ void RunHost::follow_original_run(Run& run) {
   original.last_poll_time =
       std::max(original.last_poll_time, run.last_poll_time);
   run.status.set_progress(original.get_progress());
+  run.starvation_times = original.starvation_times;
 }
 
 void RunHost::load_model(Run& run) {
@@ -612,6 +620,9 @@ void RunHost::renew_lease(Run& run) {
   pb::RunMessage message;
   message.set_renews_lease(true);
   send_to_children(run, message);
+  if (!run.is_active() || !context_.executor.is_starved()) return;
+  message.set_is_starved(true);
+  send_message(run, 0, std::move(message));
 }
 
 void RunHost::abort_run(std::uint64_t run_id) {
@@ -670,6 +681,10 @@ void RunHost::reply_to_poll(Run& run) {
   if (!run.poll_reply) return;
   run.status.set_progress(run.get_progress());
   pb::RunStatus status = run.status;
+  for (const auto& [node, time] : run.starvation_times) {
+    if (context_.get_monotonic_time() - time < kStarvationReportLifetime)
+      status.add_starved_nodes(node);
+  }
   if (run.status.has_result()) run.status.set_result("");
   std::exchange(run.poll_reply, nullptr)(std::move(status));
 }

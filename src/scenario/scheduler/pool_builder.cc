@@ -6,6 +6,7 @@ namespace twinwarp {
 namespace {
 
 constexpr Duration kSuspicionDuration = 2 * kSecond;
+constexpr double kStarvedSlowdown = 100;
 // A suspended run keeps part of the cache and the thread. An early one also
 // delays the first interval of one or many scenarios.
 constexpr double kSuspendedRunPenalty = 1.5;
@@ -18,14 +19,28 @@ void PoolBuilder::suspect_node(NodeIndex node) {
       context_.get_monotonic_time() + kSuspicionDuration;
 }
 
-NodePool PoolBuilder::create_pool(const SuspicionEndTimes& suspicions) const {
-  const pb::Configuration& configuration = context_.twin.get_configuration();
+NodePool PoolBuilder::create_empty_pool() const {
+  return create_pool(context_.twin.get_configuration(), {});
+}
+
+NodePool PoolBuilder::create_complete_pool() const {
+  pb::Configuration configuration = context_.twin.get_configuration();
+  for (pb::Member& member : *configuration.mutable_members()) {
+    if (member.state() != pb::Member::DRAINED)
+      member.set_state(pb::Member::ACTIVE);
+  }
+  return create_pool(configuration, {});
+}
+
+NodePool PoolBuilder::create_pool(const pb::Configuration& configuration,
+                                  const SuspicionEndTimes& suspicions) const {
   const std::vector<NodeIndex> nodes = list_worker_nodes(configuration);
   const NodeIndex node_count = nodes.empty() ? 1 : nodes.back() + 1;
   const Time now = context_.get_monotonic_time();
   std::map<NodeIndex, double> slowdowns;
   for (const NodeIndex node : nodes) {
-    slowdowns[node] = context_.run_costs.get_slowdown(node, now);
+    slowdowns[node] = context_.run_costs.get_slowdown(node, now) *
+                      (context_.is_known_starved(node) ? kStarvedSlowdown : 1);
   }
   for (const auto& [node, end_time] : suspicions) {
     if (now < end_time) slowdowns.erase(node);
@@ -43,7 +58,8 @@ NodePool PoolBuilder::create_pool(const SuspicionEndTimes& suspicions) const {
 }
 
 NodePool PoolBuilder::create_loaded_pool(pb::RunPriority priority) const {
-  NodePool pool = create_pool(suspicion_end_times_);
+  NodePool pool =
+      create_pool(context_.twin.get_configuration(), suspicion_end_times_);
   for (const RunProducer* const producer : producers_)
     producer->add_runs_to_pool(pool, priority);
   return pool;

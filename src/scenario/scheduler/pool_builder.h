@@ -24,7 +24,9 @@ class PoolBuilder {
   void suspect_node(NodeIndex node);
 
   // Has all worker nodes, and no run.
-  NodePool create_empty_pool() const { return create_pool({}); }
+  NodePool create_empty_pool() const;
+  // The same after the return of all evicted and relieved nodes.
+  NodePool create_complete_pool() const;
   // Omits the suspected nodes, and the runs that one with `priority` suspends.
   NodePool create_loaded_pool(pb::RunPriority priority) const;
   // For an urgent run. It prefers the nodes on which that suspends least.
@@ -33,7 +35,8 @@ class PoolBuilder {
  private:
   using SuspicionEndTimes = std::map<NodeIndex, Time>;
 
-  NodePool create_pool(const SuspicionEndTimes& suspicions) const;
+  NodePool create_pool(const pb::Configuration& configuration,
+                       const SuspicionEndTimes& suspicions) const;
 
   const ScenarioContext& context_;
   const std::vector<RunProducer*>& producers_;

@@ -13,22 +13,26 @@ constexpr Duration kPollTimeout = 2 * kSecond;
 // A run without progress is assumed to need this many times as long as it has
 // stalled. Loading a fork takes up to a quarter of a run.
 constexpr Duration kStallFactor = 4;
+// New runs avoid a starved node for this long.
+constexpr Duration kStarvationMemory = kMinute;
 
 }  // namespace
 
 RunMonitor::RunMonitor(ScenarioContext& context,
                        pb::RunSpecification specification,
-                       Duration stall_timeout)
+                       Duration stall_timeout, Duration block_timeout)
     : context_(context),
       specification_(std::move(specification)),
       nodes_(specification_.nodes().begin(), specification_.nodes().end()),
       run_id_(context.generate_id()),
       stall_timeout_(stall_timeout),
+      block_timeout_(block_timeout),
       start_time_(context.get_monotonic_time()),
       last_progress_time_(start_time_) {
   for (const NodeIndex node : nodes_) {
     incarnations_.push_back(
         get_active_incarnation(context.twin.get_configuration(), node));
+    if (context.is_known_starved(node)) unavoidable_nodes_.insert(node);
   }
   pb::RunPoll poll;
   poll.set_run_id(run_id_);
@@ -55,6 +59,12 @@ RunMonitor::~RunMonitor() {
       specification_.baseline_use().has_source_node(), status_.progress(),
       std::max<Duration>(first_progress_time_ - start_time_, 0) / kMillisecond,
       get_age() / kMillisecond);
+  if (!status_.has_result()) {
+    for (const auto& [node, time] : starvation_times_) {
+      context_.starvation_end_times[node] =
+          context_.get_monotonic_time() + kStarvationMemory;
+    }
+  }
   context_.is_dispatch_due = true;
   if (context_.is_handing_over && !specification_.result_key().empty()) return;
   pb::RunPoll poll;
@@ -65,6 +75,7 @@ RunMonitor::~RunMonitor() {
 
 void RunMonitor::tick() {
   check_members();
+  if (!has_outcome()) check_blocking_workers();
   if (status_.has_failure()) return;
   if (!status_.has_result() &&
       context_.get_monotonic_time() - last_progress_time_ > stall_timeout_) {
@@ -118,6 +129,45 @@ void RunMonitor::handle_status(absl::StatusOr<pb::RunStatus> status) {
     }
   }
   status_ = *std::move(status);
+  record_starved_nodes();
+}
+
+void RunMonitor::record_starved_nodes() {
+  const auto previous_times = std::exchange(starvation_times_, {});
+  // Other nodes would be no faster.
+  if (status_.starved_nodes_size() > std::max<int>(nodes_.size() / 2, 1))
+    return;
+  for (const NodeIndex node : status_.starved_nodes()) {
+    if (unavoidable_nodes_.contains(node)) continue;
+    starvation_times_[node] = previous_times.contains(node)
+                                  ? previous_times.at(node)
+                                  : context_.get_monotonic_time();
+  }
+}
+
+// A restart repeats the work before the block, so waiting equally long first
+// at most doubles the cost of either choice.
+void RunMonitor::check_blocking_workers() {
+  const Time now = context_.get_monotonic_time();
+  const auto has_timed_out = [&](Time block_time) {
+    return now - block_time >
+           std::max(block_timeout_, block_time - start_time_);
+  };
+  for (const auto& [node, time] : starvation_times_) {
+    if (!has_timed_out(time)) continue;
+    is_blocked_ = true;
+    return fail_attempt(
+        fmt::format("the what-if threads of node {} get no CPU time", node),
+        node);
+  }
+  if (nodes_.size() > 1 && status_.starved_nodes().empty() &&
+      has_timed_out(last_progress_time_)) {
+    is_blocked_ = true;
+    fail_attempt(fmt::format("the run made no progress for {}",
+                             format_duration((now - last_progress_time_) /
+                                             kSecond * kSecond)),
+                 nodes_.front());
+  }
 }
 
 void RunMonitor::check_members() {

@@ -1,7 +1,9 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -16,9 +18,11 @@ namespace twinwarp {
 // scheduler can recover it.
 class RunMonitor {
  public:
-  // The attempt fails if the run makes no progress for `stall_timeout`.
+  // The attempt fails if the run makes no progress for `stall_timeout`. It
+  // also fails once a worker has blocked it for `block_timeout`, and for longer
+  // than it had run before.
   RunMonitor(ScenarioContext& context, pb::RunSpecification specification,
-             Duration stall_timeout);
+             Duration stall_timeout, Duration block_timeout = kMaxTime);
   RunMonitor(const RunMonitor&) = delete;
   RunMonitor& operator=(const RunMonitor&) = delete;
   ~RunMonitor();
@@ -51,6 +55,8 @@ class RunMonitor {
   bool has_outcome() const {
     return status_.has_result() || status_.has_failure();
   }
+  // Whether it has failed by `block_timeout`.
+  bool is_blocked() const { return is_blocked_; }
   // Returns the serialized pb::RunResult, once.
   std::string take_result() { return std::move(*status_.mutable_result()); }
 
@@ -58,6 +64,8 @@ class RunMonitor {
   void send_poll(const pb::RunPoll& poll);
   void handle_status(absl::StatusOr<pb::RunStatus> status);
   void check_members();
+  void record_starved_nodes();
+  void check_blocking_workers();
   void fail_attempt(std::string message, NodeIndex suspected_node);
 
   ScenarioContext& context_;
@@ -65,6 +73,7 @@ class RunMonitor {
   const std::vector<NodeIndex> nodes_;
   const std::uint64_t run_id_;
   const Duration stall_timeout_;
+  const Duration block_timeout_;
   const Time start_time_;
   // The configuration's incarnation of each node, at the start.
   std::vector<std::uint64_t> incarnations_;
@@ -74,6 +83,11 @@ class RunMonitor {
   double first_progress_ = 0;
   Time first_progress_time_ = 0;
   Duration advancing_duration_ = 0;
+  // Since when each node is starved. Omits unavoidable_nodes_.
+  std::map<NodeIndex, Time> starvation_times_;
+  // Those that were chosen although they were known to be starved.
+  std::set<NodeIndex> unavoidable_nodes_;
+  bool is_blocked_ = false;
   bool is_polling_ = false;
   pb::RunStatus status_;
   Lifetime lifetime_;

@@ -22,6 +22,9 @@ namespace {
 constexpr Duration kMinStallTimeout = 15 * kSecond;
 constexpr Duration kStallTimeoutPerObject = 250 * kMicrosecond;
 constexpr Duration kMaxStallTimeout = 4 * kMinute;
+// The quotient is about the time of a shift on many nodes.
+constexpr Duration kBlockTimeoutDivisor = 5;
+constexpr Duration kMaxBlockTimeout = 24 * kHour;
 constexpr Duration kRetryDelay = 100 * kMillisecond;
 // A run that has lost one node this many times may be the cause, so its delay
 // doubles with each further loss. Rolling restarts stay below that.
@@ -64,6 +67,7 @@ ScenarioJob::ScenarioJob(ScenarioContext& context, BaselineDirectory& baselines,
       stall_timeout_(std::clamp<Duration>(
           kStallTimeoutPerObject * std::ssize(context.definition->objects),
           kMinStallTimeout, kMaxStallTimeout)),
+      block_timeout_(stall_timeout_ / kBlockTimeoutDivisor),
       needed_run_end_(count_initial_replications(request) *
                       count_runs_per_replication(request)) {
   for (std::uint32_t index = 0; index < count_runs(request); ++index) {
@@ -167,6 +171,8 @@ std::vector<NodeIndex> ScenarioJob::tick() {
       suspected_nodes.push_back(failure.suspected_node());
       retry_run(index, failure);
       delay_after_losses(index, *run);
+      if (run->is_blocked())
+        block_timeout_ = std::min(2 * block_timeout_, kMaxBlockTimeout);
     } else if (raise_worker_count(index, *run)) {
       retry_run(index, failure);
     } else {
@@ -349,8 +355,14 @@ void ScenarioJob::launch_run(std::uint32_t run_index,
     if (!raised_worker_counts_.contains(run_index))
       specification.set_max_group_size(context_.get_max_group_size());
   }
-  auto run = std::make_unique<RunMonitor>(context_, std::move(specification),
-                                          stall_timeout_);
+  // Any other run gets a backup instead, or has no other node.
+  const bool is_replaceable =
+      nodes.size() > 1 ||
+      (specification.checkpoint_stride() != 0 &&
+       context_.twin.get_configuration().members_size() > 1);
+  auto run = std::make_unique<RunMonitor>(
+      context_, std::move(specification), stall_timeout_,
+      is_replaceable ? block_timeout_ : kMaxTime);
   if (const auto attempts = runs_.find(run_index); attempts != runs_.end())
     return attempts->second.add_backup(std::move(run));
   runs_.emplace(run_index, std::move(run));

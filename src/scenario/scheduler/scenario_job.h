@@ -181,6 +181,8 @@ class ScenarioJob {
   std::map<std::uint32_t, std::size_t> raised_worker_counts_;
   Time retry_time_ = 0;
   Duration stall_timeout_;
+  // See RunMonitor. It doubles with each attempt that it ends.
+  Duration block_timeout_;
   // Of the largest result of a run so far.
   std::size_t max_result_bytes_ = 1;
   // No run from this index on starts yet; see ResultCollector::Update.

@@ -246,6 +246,18 @@ ScenarioQueue::Reservation ScenarioQueue::choose_reservation(
                         min_age < kMaxAwaitedAgeFactor * max_duration};
 }
 
+// It fitted at submission, before an edit, a drain or a lower memory_budget.
+void ScenarioQueue::fail_outgrown_job(ScenarioJob& job) const {
+  const absl::Status status =
+      job.get_next_worker_range(pool_builder_.create_complete_pool()).status();
+  if (status.ok()) return;
+  job.fail_job(pb::MEMORY_EXCEEDED,
+               fmt::format("the scenario no longer fits the cluster, whose "
+                           "plant has {} objects: {}",
+                           context_.definition->objects.size(),
+                           std::string(status.message())));
+}
+
 ScenarioJob::StartOutcome ScenarioQueue::start_next_run(
     ScenarioJob& job, const PlannerLoads& planners, NodePool& pool,
     bool has_spare_nodes) {
@@ -264,9 +276,12 @@ ScenarioJob::StartOutcome ScenarioQueue::start_next_run(
     outcome = job.start_planned_run(*foreground_pool, has_spare_nodes);
   }
   if (outcome != Outcome::kNeedsNodes) return outcome;
-  // It fitted at submission, so it waits for the missing nodes.
   const auto range = job.get_next_worker_range(pool);
-  if (!range.ok()) return outcome;
+  if (!range.ok()) {
+    fail_outgrown_job(job);
+    // It waits for the missing nodes, and idle ones are of no use to it.
+    return Outcome::kWaiting;
+  }
   // Unnamed scenarios may belong to different users.
   Sharing sharing = Sharing::kNever;
   if (planner.worker_count == 0) {

@@ -73,6 +73,8 @@ class ScenarioQueue : public RunProducer {
                                         std::size_t thread_count) const;
   Reservation choose_reservation(const ScenarioJob& job,
                                  WorkerRange range) const;
+  // Fails `job` unless it fits once all nodes have returned.
+  void fail_outgrown_job(ScenarioJob& job) const;
   ScenarioJob::StartOutcome start_next_run(ScenarioJob& job,
                                            const PlannerLoads& planners,
                                            NodePool& pool,

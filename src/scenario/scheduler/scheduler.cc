@@ -68,7 +68,8 @@ void Scheduler::tick() {
     if (entry.job->is_finished()) write_final_record(id, entry);
   }
   // Before the first adoptions, the pool lacks the previous scheduler's runs.
-  if (next_adoption_time_ != 0) dispatcher_.start_runs();
+  // After an interruption, another node may have the role.
+  if (next_adoption_time_ != 0 && is_synchronized()) dispatcher_.start_runs();
 }
 
 absl::Status Scheduler::prepare_request() {
@@ -274,6 +275,13 @@ void Scheduler::report_result(Entry& entry, pb::ScenarioRead read,
     return done(absl::UnavailableError(stored.status().message()));
   if (get_record_version(*stored).is_final())
     return finalizer_.read_record(read, std::move(done));
+  // The stored stage of a study may be one whose result is never reported.
+  if (const pb::ScenarioRequest& request = entry.job->get_request();
+      stored->request().study().stage_index() < request.study().stage_index()) {
+    stored->Clear();
+    *stored->mutable_request() = request;
+    stored->set_repetition_count(count_repetitions(request));
+  }
   stored->set_reported_replication_end(entry.reported_replication_end);
   store_.write_record(
       *stored,

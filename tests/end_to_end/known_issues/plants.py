@@ -37,6 +37,14 @@ def create_plant(objects: list[JsonObject], *sensor_names: str) -> JsonObject:
     return {"format": 1, "objects": objects, "sensors": sensors}
 
 
+def create_parallel_lines(line_count: int, cycle_time: str = "60s") -> JsonObject:
+    lines = (
+        create_line(create_station(f"s{index}", cycle_time), prefix=f"{index}-")
+        for index in range(line_count)
+    )
+    return create_plant([entry for line in lines for entry in line])
+
+
 def commit_request(api: ApiClient, path: str, body: JsonObject) -> int:
     """Posts orders, an inventory or a plant, and returns its time once committed."""
     response = api.send_request("POST", path, body)

@@ -10,32 +10,20 @@ from end_to_end.known_issues.plants import (
     commit_request,
     create_buffer,
     create_line,
+    create_parallel_lines,
     create_plant,
     create_station,
     get_start_time,
 )
-from end_to_end.what_if.test_what_if_faults import find_scheduler
 from local_cluster import REPOSITORY, parse_time, wait_until
-from support.api_contract import SECOND, ApiClient
-from support.known_issues import (
-    check_promise,
-    expected_failure,
-    timing_dependent_failure,
-)
+from support.api_contract import SECOND
+from support.known_issues import check_promise, expected_failure
 from support.what_if_support import run_scenario, submit_scenario
 
 pytestmark = pytest.mark.idle_cores
 
 HOUR = 3600 * SECOND
 WELD_PLANT = create_plant(create_line(create_station("weld", "60s")))
-
-
-def create_parallel_lines(line_count, cycle_time="60s"):
-    lines = (
-        create_line(create_station(f"s{index}", cycle_time), prefix=f"{index}-")
-        for index in range(line_count)
-    )
-    return create_plant([entry for line in lines for entry in line])
 
 
 def poll_until_finished(api, path, timeout):
@@ -94,20 +82,6 @@ def test_precision_equals_its_number_of_replications(start_api):
         check_promise(result == expected, f"{seed=}")
 
 
-# Known issue: A what-if that an edit has outgrown never finishes.
-@timing_dependent_failure
-def test_request_finishes_after_an_edit_has_enlarged_the_plant(start_api):
-    # With this budget, two workers fit 27,962 objects.
-    api = start_api(create_parallel_lines(9300), "--memory-budget=128MiB", node_count=5)
-    request = {"at": "now", "horizon": "5m", "engine": "time_warp", "workers": 2}
-    path = submit_scenario(api, replications=12, **request)
-
-    commit_request(api, "/v1/plant", create_parallel_lines(9400))
-
-    scenario = poll_until_finished(api, path, 15)
-    check_promise(scenario["status"] in ("done", "failed"), scenario["progress"])
-
-
 # Known issue: A what-if with a very large batching buffer does not finish.
 @expected_failure
 def test_what_if_with_a_large_batching_buffer_finishes(start_api):
@@ -120,41 +94,6 @@ def test_what_if_with_a_large_batching_buffer_finishes(start_api):
     # Without batch_size it takes about a second.
     scenario = poll_until_finished(api, path, 10)
     check_promise(scenario["status"] == "done", scenario["progress"])
-
-
-# Known issue: A study that is cancelled after a failover loses its partial result.
-@timing_dependent_failure
-def test_cancelled_study_keeps_the_result_that_a_client_has_read(start_api):
-    # The many areas make each result too large to be saved at once.
-    plant = create_parallel_lines(300, "20s")
-    for index, entry in enumerate(plant["objects"]):
-        entry["area"] = f"area-{index // 3}"
-    api = start_api(plant, node_count=5)
-    search = {"object": "s0", "parameter": "stop_for", "min": "1m", "max": "2m"}
-    search["probability"] = 0.9
-    target = {"kpi": "job_count", "at_least": 1}
-    path = submit_scenario(
-        api, horizon="2h", replications=12, target=target, search=search
-    )
-    wait_until(lambda: api.cluster.get_json(path)["result"], 300, 0.02)
-    api.cluster.kill_node(find_scheduler(api.cluster))
-
-    api.send_request("DELETE", path)
-
-    scenario = poll_until_finished(api, path, 60)
-    check_promise(scenario["result"] is not None, scenario["status"])
-
-
-# Known issue: With a large `lateness`, the forecast gets over 60 s old.
-@expected_failure
-def test_forecast_stays_current_with_a_large_lateness(start_cluster):
-    options = ("--lateness=45s", "--initial-downtime=46s")
-    api = ApiClient(start_cluster(*options, plant=WELD_PLANT, node_count=1))
-    deadline = time.monotonic() + 120
-    while time.monotonic() < deadline:
-        age_seconds = api.cluster.get_json("/v1/forecast")["age_seconds"]
-        check_promise(age_seconds <= 60, f"{age_seconds=}")
-        time.sleep(0.5)
 
 
 # Known issue: A what-if's edited plant can exceed the event rate limit.
