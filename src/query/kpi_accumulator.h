@@ -4,6 +4,7 @@
 #include <map>
 #include <nlohmann/json.hpp>
 #include <optional>
+#include <utility>
 #include <vector>
 
 #include "cluster/version_history.h"
@@ -39,6 +40,10 @@ class KpiAccumulator {
     return sample_count_ < samples_.size() ? &samples_[sample_count_] : nullptr;
   }
   void add_sample(const PlantVersion& plant, const KpiSample& counters);
+  // Returns the steps that have ended, which take_report then omits.
+  nlohmann::json take_steps() {
+    return std::exchange(steps_, nlohmann::json::array());
+  }
   // Returns the form of GET /v1/kpis, without "consistency".
   nlohmann::json take_report();
 

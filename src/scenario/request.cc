@@ -204,6 +204,8 @@ void set_selected_objects(const plant::PlantDefinition& definition,
   std::set<ObjectIndex> objects;
   for (const pb::ScenarioRequest& alternative : list_alternatives(request)) {
     const auto readings = convert_request_changes(definition, alternative);
+    request.set_change_value_count(std::max<std::uint32_t>(
+        request.change_value_count(), readings.value().size()));
     for (const Reading& reading : readings.value())
       objects.insert(plant::get_sensor_object(definition, reading.sensor));
   }

@@ -43,7 +43,8 @@ inline constexpr std::size_t kMaxPlantDeltaBytes = 256 << 10;
 absl::Status validate_request(const plant::PlantDefinition& definition,
                               const pb::ScenarioRequest& request);
 
-// Sets selected_objects of a valid request. Takes as long as validate_request.
+// Sets selected_objects and change_value_count of a valid request. Takes as
+// long as validate_request.
 void set_selected_objects(const plant::PlantDefinition& definition,
                           pb::ScenarioRequest& request);
 

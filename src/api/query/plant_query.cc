@@ -216,7 +216,7 @@ void query_plant(ApiContext& context, std::shared_ptr<RequestControl> client,
        done = std::move(done)](const absl::StatusOr<Time>& time) mutable {
         if (!time.ok()) return done(time.status());
         const std::size_t object_count =
-            query.lps.size() == 1
+            query.lps.size() == 1 || query.is_memory_reserved
                 ? 0
                 : context.service.get_model().object_lps.size();
         reserve_query_memory(

@@ -64,6 +64,8 @@ struct PlantQuery {
   // The commit point of a recent answer, to read the same forecast. If that has
   // been discarded, or for 0, the current forecast answers.
   Time fork_time = 0;
+  // The caller's reservation covers the results.
+  bool is_memory_reserved = false;
 };
 
 // Returns a query of the LP of `object`, with `object` as the argument.

@@ -16,8 +16,10 @@ namespace {
 using nlohmann::json;
 
 constexpr std::int64_t kMaxStationRowCount = 100'000;
-// As a JSON value and as text, with a share of the station's accumulator.
-constexpr std::size_t kBytesPerStationRow = 4096;
+// Its text, and the copy in the response.
+constexpr std::size_t kBytesPerStationRow = 1200;
+// Its accumulator, and its pending samples.
+constexpr std::size_t kBytesPerStation = 3072;
 constexpr auto kStationColumns = std::to_array<std::string_view>(
     {"object", "area", "from", "to", "job_count", "jobs_per_hour", "oee",
      "first_pass_yield", "work_in_progress", "lead_time_seconds",
@@ -65,9 +67,11 @@ class StationKpiReader : public KpiReader {
  public:
   StationKpiReader(ApiContext& context, Responder responder,
                    StationKpiRequest request, Quota::Reservation reservation)
-      : KpiReader(context, std::move(responder), {.function = "station_kpis"}),
+      : KpiReader(context, std::move(responder),
+                  {.function = "station_kpis", .is_memory_reserved = true}),
         request_(std::move(request)),
-        reservation_(std::move(reservation)) {
+        reservation_(std::move(reservation)),
+        row_texts_(request_.stations.size()) {
     accumulators_.reserve(request_.stations.size());
     for (const ObjectIndex station : request_.stations) {
       accumulators_.emplace_back(context.service.get_genesis(), station,
@@ -97,48 +101,61 @@ class StationKpiReader : public KpiReader {
           encoded != encoded_samples.end()) {
         TWINWARP_ASSIGN_OR_RETURN(sample, decode_kpi_sample(encoded->second));
       }
-      accumulators_[index].add_sample(*answer.plant, sample);
+      KpiAccumulator& accumulator = accumulators_[index];
+      accumulator.add_sample(*answer.plant, sample);
+      for (json& step : accumulator.take_steps()) append_row(index, step);
+      if (accumulator.find_next_sample() != nullptr) continue;
+      json report = accumulator.take_report();
+      if (!request_.step) append_row(index, report);
     }
     return absl::OkStatus();
   }
 
   HttpResponse create_response() override {
-    json rows = take_rows();
-    if (!request_.is_csv) {
-      return create_json_response(
-          {{"consistency", "committed"}, {"rows", std::move(rows)}});
+    HttpResponse response{.body = R"({"consistency":"committed","rows":[)"};
+    if (request_.is_csv) {
+      response = {.content_type = "text/csv; charset=utf-8",
+                  .body = fmt::format("{}{}\r\n", kCsvByteOrderMark,
+                                      fmt::join(kStationColumns, ","))};
     }
-    std::string csv = fmt::format("{}{}\r\n", kCsvByteOrderMark,
-                                  fmt::join(kStationColumns, ","));
-    for (const json& row : rows) append_csv_row(row, csv);
-    return {.content_type = "text/csv; charset=utf-8", .body = std::move(csv)};
+    constexpr std::string_view kJsonEnd = "]}\n";
+    response.body.reserve(response.body.size() + text_bytes_ + kJsonEnd.size());
+    for (const auto& texts : std::exchange(row_texts_, {})) {
+      for (const std::string& text : texts) response.body += text;
+    }
+    if (request_.is_csv) return response;
+    if (text_bytes_ > 0) response.body.pop_back();
+    response.body += kJsonEnd;
+    return response;
   }
 
-  json take_rows() {
+  void append_row(std::size_t index, json& step) {
     const plant::PlantDefinition& plant = request_.plant->get_definition();
-    json rows = json::array();
-    for (std::size_t index = 0; index < accumulators_.size(); ++index) {
-      const plant::ObjectDefinition& station =
-          plant.objects[request_.stations[index]];
-      json report = accumulators_[index].take_report();
-      json steps = request_.step ? std::move(report["steps"])
-                                 : json::array({std::move(report)});
-      for (json& step : steps) {
-        json& row = rows.emplace_back(std::move(step["object"]));
-        row.erase("bottleneck");
-        row.update({{"object", std::string(station.name)},
-                    {"area", plant.areas[station.area]},
-                    {"from", step["from"]},
-                    {"to", step["to"]}});
-      }
+    const plant::ObjectDefinition& station =
+        plant.objects[request_.stations[index]];
+    json& row = step["object"];
+    row.erase("bottleneck");
+    row.update({{"object", std::string(station.name)},
+                {"area", plant.areas[station.area]},
+                {"from", step["from"]},
+                {"to", step["to"]}});
+    std::string& text = row_texts_[index].emplace_back();
+    if (request_.is_csv) {
+      append_csv_row(row, text);
+    } else {
+      text = serialize_json(row) + ',';
     }
-    return rows;
+    text.shrink_to_fit();
+    text_bytes_ += text.size();
   }
 
   const StationKpiRequest request_;
   const Quota::Reservation reservation_;
   // By index in request_.stations.
   std::vector<KpiAccumulator> accumulators_;
+  // Likewise. A row as a JSON value takes five times the memory.
+  std::vector<std::vector<std::string>> row_texts_;
+  std::size_t text_bytes_ = 0;
 };
 
 absl::Status start_station_reader(ApiContext& context,
@@ -157,7 +174,9 @@ absl::Status start_station_reader(ApiContext& context,
         fmt::format("{} stations in {} steps are more than {} rows",
                     request.stations.size(), step_count, kMaxStationRowCount));
   }
-  reserve_query_memory(context, row_count * kBytesPerStationRow,
+  reserve_query_memory(context,
+                       row_count * kBytesPerStationRow +
+                           request.stations.size() * kBytesPerStation,
                        responder.on_result<Quota::Reservation>(
                            [=, &context](Quota::Reservation reservation) {
                              std::make_shared<StationKpiReader>(

@@ -10,19 +10,29 @@ namespace twinwarp {
 namespace {
 
 constexpr std::int64_t kMaxTrendPointCount = 10'000;
+// With the spare capacity of the string.
+constexpr std::size_t kTextBytesPerPoint = 320;
+
+std::int64_t count_points(Interval interval, Duration step) {
+  const Duration length = interval.to - interval.from;
+  return length == 0 ? 0 : (length - 1) / step + 1;
+}
 
 }  // namespace
 
-absl::StatusOr<Trend> Trend::create_trend(Interval interval, Duration step) {
-  const Duration length = interval.to - interval.from;
-  const std::int64_t point_count = length == 0 ? 0 : (length - 1) / step + 1;
+absl::StatusOr<std::size_t> Trend::estimate_bytes(Interval interval,
+                                                  Duration step) {
+  const std::int64_t point_count = count_points(interval, step);
   if (point_count > kMaxTrendPointCount) {
     return absl::InvalidArgumentError(fmt::format(
         "step={} divides the interval into {} steps; at most {} are allowed",
         format_duration(step), point_count, kMaxTrendPointCount));
   }
-  return Trend(interval, step, point_count);
+  return point_count * (sizeof(Point) + kTextBytesPerPoint);
 }
+
+Trend::Trend(Interval interval, Duration step)
+    : interval_(interval), step_(step), points_(count_points(interval, step)) {}
 
 void Trend::set_last_readings(Time time, std::span<const Reading> readings) {
   for (const Reading& reading : readings) {

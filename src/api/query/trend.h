@@ -13,8 +13,13 @@ namespace twinwarp {
 // Aggregates the readings of one sensor in the steps of an interval.
 class Trend {
  public:
-  // Refuses a `step` that gives too many points. Requires: step > 0.
-  static absl::StatusOr<Trend> create_trend(Interval interval, Duration step);
+  // Returns the memory of a trend and its text, or refuses a `step` that gives
+  // too many points. Requires: step > 0.
+  static absl::StatusOr<std::size_t> estimate_bytes(Interval interval,
+                                                    Duration step);
+
+  // Requires: estimate_bytes succeeds.
+  Trend(Interval interval, Duration step);
 
   // Starts from the sensor's entries of LpState::last_readings at `time`, which
   // precedes all added readings.
@@ -35,9 +40,6 @@ class Trend {
     long double sum = 0;
     Value last = Value::from_bad_quality();
   };
-
-  Trend(Interval interval, Duration step, std::size_t point_count)
-      : interval_(interval), step_(step), points_(point_count) {}
 
   Interval interval_;
   Duration step_;

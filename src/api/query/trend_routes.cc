@@ -115,16 +115,17 @@ absl::Status get_trend(ApiContext& context, HttpRequest& request,
         const Duration offset = (interval.from % step -
                                  from.value_or(interval.from) % step + step) %
                                 step;
-        TWINWARP_ASSIGN_OR_RETURN(
-            Trend trend,
-            Trend::create_trend({interval.from - offset, interval.to}, step));
+        const Interval steps{interval.from - offset, interval.to};
+        TWINWARP_ASSIGN_OR_RETURN(const std::size_t trend_bytes,
+                                  Trend::estimate_bytes(steps, step));
         reserve_query_memory(
-            context, ReadingWindows::get_max_bytes(selection),
-            responder.on_result<Quota::Reservation>(std::bind_front(
-                &TrendReader::start_reading,
-                std::make_shared<TrendReader>(context, responder, selection,
-                                              std::move(trend), interval),
-                name)));
+            context, ReadingWindows::get_max_bytes(selection) + trend_bytes,
+            responder.on_result<Quota::Reservation>(
+                [=, &context](Quota::Reservation reservation) {
+                  std::make_shared<TrendReader>(context, responder, selection,
+                                                Trend(steps, step), interval)
+                      ->start_reading(name, std::move(reservation));
+                }));
         return absl::OkStatus();
       });
 }

@@ -62,6 +62,20 @@ void NodePool::penalize_busier_nodes(const NodePool& other, double factor) {
 
 absl::StatusOr<WorkerRange> NodePool::get_worker_range(
     const pb::ScenarioRequest& request) const {
+  // Each value is a reading in two lists and an event in the queue.
+  constexpr std::size_t kRunBytesPerChangeValue = 320;
+  // Each thread may have such a run, unless their objects leave no room.
+  const std::size_t max_value_count =
+      std::clamp(sizing_.estimate_worker_bytes(1),
+                 sizing_.memory_budget_bytes / sizing_.thread_count,
+                 sizing_.memory_budget_bytes) /
+      kRunBytesPerChangeValue;
+  if (request.change_value_count() > max_value_count) {
+    return absl::ResourceExhaustedError(fmt::format(
+        "the changes set {} single values, and the memory budget allows {}; "
+        "select fewer objects or raise the budget",
+        request.change_value_count(), max_value_count));
+  }
   std::size_t limit =
       std::clamp<std::size_t>(max_group_node_count_, 1, sizing_.lp_count);
   // Only Time Warp needs memory for speculation.

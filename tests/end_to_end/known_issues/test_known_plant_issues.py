@@ -12,7 +12,7 @@ from end_to_end.known_issues.plants import (
     get_start_time,
     list_part_ids,
 )
-from local_cluster import parse_time, run_twinwarp, wait_until
+from local_cluster import parse_time, run_twinwarp
 from support.api_contract import MILLISECOND, SECOND
 from support.known_issues import (
     check_promise,
@@ -127,25 +127,6 @@ def test_station_row_covers_the_former_type(start_api):
     check_promise(
         row["job_count"] == kpis["job_count"] or "covered_seconds" in row, row
     )
-
-
-# Known issue: Station KPIs get 503 from about 33,000 rows.
-@expected_failure
-def test_idle_node_answers_40000_station_rows(start_api):
-    stations = [create_station(f"s{index}", "60s") for index in range(1000)]
-    api = start_api(create_plant(create_line(*stations)))
-    start = get_start_time(api)
-    end = start + 40 * MILLISECOND
-    api.cluster.wait_for_commit(end)
-    path = f"/v1/kpis/stations?from={start}&to={end}&step=1ms"
-
-    def request_rows():
-        response = api.cluster.send_request("GET", path)
-        is_decided = response.status == 200 or b"in progress have" in response.body
-        return is_decided and response
-
-    response = wait_until(request_rows)
-    check_promise(response.status == 200, response.body)
 
 
 # Known issue: During a long hold, a speculative read can lack parts from other LPs.

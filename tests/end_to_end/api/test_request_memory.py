@@ -1,0 +1,73 @@
+"""A request reserves its memory first, or is refused."""
+
+import contextlib
+import http.client
+from urllib.parse import urlsplit
+
+import pytest
+
+from end_to_end.known_issues.conftest import start_api
+from end_to_end.known_issues.plants import (
+    create_line,
+    create_plant,
+    create_station,
+    get_start_time,
+)
+from end_to_end.known_issues.test_known_memory_issues import (
+    BUDGET_OPTION,
+    check_memory_growth,
+)
+from end_to_end.known_issues.test_known_what_if_issues import create_parallel_lines
+from local_cluster import wait_until
+from support.api_contract import LINE_PLANT, MILLISECOND, SECOND, check_error
+from support.what_if_support import run_scenario
+
+__all__ = ["start_api"]
+pytestmark = pytest.mark.idle_cores
+
+
+def test_what_if_with_many_wide_changes_stays_within_the_budget(start_api):
+    api = start_api(create_parallel_lines(1000), BUDGET_OPTION)
+    changes = [{"type": "station", "stop_for": "1s"}] * 900
+    with check_memory_growth(api):
+        request = {"horizon": "1m", "changes": changes}
+        response = api.send_request("POST", "/v1/scenarios", request)
+        check_error(response, 429, "limit_exceeded", "900000 single values")
+        run_scenario(api, horizon="1m", changes=changes[:5])
+
+
+def test_concurrent_trends_stay_within_the_budget(start_api):
+    api = start_api(LINE_PLANT, BUDGET_OPTION)
+    start = get_start_time(api)
+    api.cluster.wait_for_commit(start + SECOND)
+    path = f"/v1/sensors/seal.flow/trend?from={start}&to={start + SECOND}&step=100us"
+    address = urlsplit(api.cluster.url).netloc
+    with check_memory_growth(api), contextlib.ExitStack() as cleanup:
+        connections = [
+            http.client.HTTPConnection(address, timeout=120) for _ in range(400)
+        ]
+        for connection in connections:
+            cleanup.callback(connection.close)
+            connection.connect()
+        for connection in connections:
+            connection.request("GET", path)
+        for connection in connections:
+            assert connection.getresponse().status in (200, 503)
+
+
+def test_idle_node_answers_40000_station_rows(start_api):
+    stations = [create_station(f"s{index}", "60s") for index in range(1000)]
+    api = start_api(create_plant(create_line(*stations)))
+    start = get_start_time(api)
+    end = start + 40 * MILLISECOND
+    api.cluster.wait_for_commit(end)
+    path = f"/v1/kpis/stations?from={start}&to={end}&step=1ms"
+
+    def request_rows():
+        response = api.cluster.send_request("GET", path)
+        is_decided = response.status == 200 or b"in progress have" in response.body
+        return is_decided and response
+
+    response = wait_until(request_rows)
+    assert response.status == 200, response.body
+    assert len(response.json["rows"]) == 40_000
