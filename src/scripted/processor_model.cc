@@ -111,8 +111,11 @@ void ProcessorModel::run_code(absl::FunctionRef<void()> code) {
   const SystemClock clock;
   const Duration start_time = clock.get_cpu_time();
   code();
-  add_cost(static_cast<Duration>(
-      code_slowdown_ * static_cast<double>(clock.get_cpu_time() - start_time)));
+  const auto cost = static_cast<Duration>(
+      code_slowdown_ * static_cast<double>(clock.get_cpu_time() - start_time));
+  add_cost(cost);
+  usage_.code_time += cost;
+  usage_.max_task_time = std::max(usage_.max_task_time, cost);
 }
 
 void ProcessorModel::read_link(Link link) {

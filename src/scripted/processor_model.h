@@ -26,6 +26,9 @@ class ProcessorModel : public NetworkHandler {
   using Link = std::pair<NodeIndex, Lane>;
   struct Usage {
     Duration cpu_time = 0;
+    // The part of `cpu_time` in the node's code, and its longest handler.
+    Duration code_time = 0;
+    Duration max_task_time = 0;
     // In both directions.
     std::uint64_t packet_count = 0;
     std::uint64_t byte_count = 0;

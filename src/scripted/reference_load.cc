@@ -18,18 +18,28 @@ constexpr std::uint64_t kLateFlushPeriod = 13;
 
 }  // namespace
 
-ReferenceLoad::ReferenceLoad(ScriptedCluster& cluster)
+ReferenceLoad::ReferenceLoad(ScriptedCluster& cluster,
+                             std::size_t gateway_count)
     : cluster_(cluster),
       configuration_(cluster.get_service(0).get_configuration()),
       endpoints_(cluster.list_nodes().size()),
-      gateways_(endpoints_.size()) {}
+      gateways_(gateway_count == 0 ? endpoints_.size() : gateway_count) {}
+
+LpIndex ReferenceLoad::get_first_lp(std::size_t index) const {
+  return index * configuration_.lps_size() / gateways_.size();
+}
+
+NodeIndex ReferenceLoad::find_gateway_node(std::size_t index) const {
+  return get_primary(configuration_, get_first_lp(index + 1) - 1);
+}
 
 void ReferenceLoad::run_step() {
   const Time now = cluster_.get_time();
   const auto count = static_cast<NodeIndex>(endpoints_.size());
-  for (NodeIndex index = 0; index < count && !gateways_are_stopped_; ++index) {
+  for (NodeIndex index = 0; index < gateways_.size(); ++index) {
+    if (gateways_[index].is_stopped) continue;
     if (now % kFlushInterval / kMillisecond ==
-        index * kFlushInterval / kMillisecond / count) {
+        index * kFlushInterval / kMillisecond / std::ssize(gateways_)) {
       flush_gateway(index);
     }
     if (now >= gateways_[index].attempt_time) send_batch(index);
@@ -52,16 +62,15 @@ void ReferenceLoad::run_step() {
 
 void ReferenceLoad::flush_gateway(NodeIndex index) {
   const Time now = cluster_.get_time();
-  const LpIndex lp_count = configuration_.lps_size() / gateways_.size();
   Gateway& gateway = gateways_[index];
   gateway.batch.source = std::to_string(index);
   gateway.batch.watermark = now - kAllowance;
-  for (LpIndex lp = index * lp_count; lp < (index + 1) * lp_count; ++lp)
+  for (LpIndex lp = get_first_lp(index); lp < get_first_lp(index + 1); ++lp)
     gateway.batch.readings.push_back({now, lp});
   if (++flush_count_ % kLateFlushPeriod == 0) {
     gateway.batch.readings.push_back(
         {now - kFlushInterval - kAllowance - 15 * kMillisecond,
-         index * lp_count});
+         get_first_lp(index)});
   }
   gateway.attempt_count = 0;
   gateway.attempt_time = now;

@@ -15,7 +15,9 @@ namespace twinwarp::scripted {
 class ReferenceLoad {
  public:
   // Requires: all nodes of `cluster` are in an epoch.
-  explicit ReferenceLoad(ScriptedCluster& cluster);
+  // A nonzero `gateway_count` replaces the number of nodes.
+  explicit ReferenceLoad(ScriptedCluster& cluster,
+                         std::size_t gateway_count = 0);
 
   // Advances the cluster by 1 ms.
   void run_step();
@@ -27,7 +29,10 @@ class ReferenceLoad {
   void set_reachable(NodeIndex node, bool is_reachable) {
     endpoints_[node].is_reachable = is_reachable;
   }
-  void stop_gateways() { gateways_are_stopped_ = true; }
+  std::size_t get_gateway_count() const { return gateways_.size(); }
+  void stop_gateway(std::size_t index) { gateways_[index].is_stopped = true; }
+  // The primary of the gateway's last LP.
+  NodeIndex find_gateway_node(std::size_t index) const;
 
  private:
   using Request = std::function<void(TwinService&)>;
@@ -41,8 +46,10 @@ class ReferenceLoad {
     IngestBatch batch;
     int attempt_count = 0;
     Time attempt_time = kMaxTime;
+    bool is_stopped = false;
   };
 
+  LpIndex get_first_lp(std::size_t index) const;
   void flush_gateway(NodeIndex index);
   void send_batch(NodeIndex index);
   void read_commit_point(NodeIndex node);
@@ -51,7 +58,6 @@ class ReferenceLoad {
   pb::Configuration configuration_;
   std::vector<Endpoint> endpoints_;
   std::vector<Gateway> gateways_;
-  bool gateways_are_stopped_ = false;
   std::uint64_t flush_count_ = 0;
   Time commit_point_ = kStartTime;
 };

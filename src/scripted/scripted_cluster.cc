@@ -147,11 +147,11 @@ ScriptedCluster::ScriptedCluster(const ClusterOptions& options)
     WriteBatch batch;
     write_genesis(genesis_, node, batch);
     Machine& machine = machines_.emplace_back(now_, network_, node);
-    if (VoterSet(genesis_).contains_node(node)) {
-      write_initial_register(genesis_, kStartTime, {}, batch);
-      if (const auto slowdown = options.voter_code_slowdown)
-        machine.processor = std::make_unique<ProcessorModel>(node, *slowdown);
-    }
+    const bool is_voter = VoterSet(genesis_).contains_node(node);
+    if (is_voter) write_initial_register(genesis_, kStartTime, {}, batch);
+    if (const auto slowdown = is_voter ? options.voter_code_slowdown
+                                       : options.member_code_slowdown)
+      machine.processor = std::make_unique<ProcessorModel>(node, *slowdown);
     machine.port.processor = machine.processor.get();
     machine.disk.write(std::move(batch), {});
     machine.disk.sync_writes();

@@ -117,6 +117,8 @@ struct ClusterOptions {
   LpIndex lps_per_node = 1;
   // If set, each voter has a ProcessorModel with this parameter.
   std::optional<double> voter_code_slowdown = std::nullopt;
+  // The same for all other nodes.
+  std::optional<double> member_code_slowdown = std::nullopt;
 };
 
 class ScriptedCluster {

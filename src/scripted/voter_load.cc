@@ -18,12 +18,14 @@ constexpr Duration kPhaseTimeout = 30 * kSecond;
 constexpr Duration kRecoveredLag = 400 * kMillisecond;
 constexpr Duration kAuditTimeout = 2500 * kMillisecond;
 
-ClusterOptions create_zoned_options(std::uint32_t node_count, LpIndex lp_count,
-                                    double code_slowdown) {
+ClusterOptions create_zoned_options(
+    std::uint32_t node_count, LpIndex lp_count, double code_slowdown,
+    std::optional<double> member_code_slowdown) {
   ClusterOptions options{.node_count = node_count,
                          .has_voter_table = true,
                          .lps_per_node = lp_count / node_count,
-                         .voter_code_slowdown = code_slowdown};
+                         .voter_code_slowdown = code_slowdown,
+                         .member_code_slowdown = member_code_slowdown};
   options.settings.set_lateness(0);
   for (NodeIndex node = 0; node < node_count; ++node)
     options.zones.push_back(std::to_string(node % kZoneCount));
@@ -50,16 +52,19 @@ std::string find_frame_type_name(std::uint32_t type) {
 }
 
 VoterLoad::VoterLoad(std::uint32_t node_count, LpIndex lp_count,
-                     double code_slowdown)
-    : cluster_(create_zoned_options(node_count, lp_count, code_slowdown)) {
+                     double code_slowdown,
+                     std::optional<double> member_code_slowdown,
+                     std::size_t gateway_count)
+    : cluster_(create_zoned_options(node_count, lp_count, code_slowdown,
+                                    member_code_slowdown)) {
   const std::vector<NodeIndex> nodes = cluster_.list_nodes();
-  cluster_.start_nodes(nodes);
+  for (const NodeIndex node : nodes) start_node(node);
   TWINWARP_CHECK(cluster_.run_until(kMinute, [&] {
     return std::ranges::all_of(nodes, [this](NodeIndex node) {
       return cluster_.get_service(node).get_configuration().epoch() > 0;
     });
   }));
-  load_.emplace(cluster_);
+  load_.emplace(cluster_, gateway_count);
   run_phase("steady");
 }
 
@@ -70,14 +75,28 @@ VoterLoad::Result VoterLoad::run_phase(const std::string& phase) {
   const NodeIndex primary = nodes.size() / 2 + 1;
   if (phase == "kill") {
     absent_nodes_.insert(primary);
+    leases_.erase(primary);
     cluster_.stop_nodes({primary});
   } else if (phase == "restart") {
     absent_nodes_.erase(primary);
-    cluster_.start_nodes({primary});
+    start_node(primary);
   } else if (phase == "pause") {
-    cluster_.set_suspended(coordinator, true);
-    while (cluster_.get_time() < start_time + 3 * kSecond) run_step();
-    cluster_.set_suspended(coordinator, false);
+    suspend_node(coordinator);
+  } else if (phase == "stall") {
+    suspend_node(nodes.size() - 7 * ++stall_count_);
+  } else if (phase == "status") {
+    for (std::size_t index = 1; index <= 10; ++index) {
+      ++pending_request_count_;
+      cluster_.get_service(nodes.size() - index)
+          .get_status([this](const auto&) { --pending_request_count_; });
+    }
+  } else if (phase == "release") {
+    for (std::size_t index = 0; index < load_->get_gateway_count(); index += 2)
+      load_->stop_gateway(index);
+    // The last requests end.
+    while (cluster_.get_time() < start_time + 20 * kMillisecond) run_step();
+    for (std::size_t index = 0; index < load_->get_gateway_count(); index += 2)
+      close_source(load_->find_gateway_node(index), std::to_string(index));
   } else if (phase == "cut") {
     cut_zone(coordinator);
   } else if (phase == "heal") {
@@ -86,7 +105,8 @@ VoterLoad::Result VoterLoad::run_phase(const std::string& phase) {
     for (const NodeIndex node : std::exchange(absent_nodes_, {}))
       load_->set_reachable(node, true);
   } else if (phase == "close") {
-    load_->stop_gateways();
+    for (std::size_t index = 0; index < load_->get_gateway_count(); ++index)
+      load_->stop_gateway(index);
     for (const NodeIndex node : nodes) {
       if (absent_nodes_.contains(node)) continue;
       close_source(node, std::to_string(node));
@@ -103,10 +123,20 @@ VoterLoad::Result VoterLoad::run_phase(const std::string& phase) {
   }
   result_.duration = cluster_.get_time() - start_time;
   for (const NodeIndex node : nodes) {
+    auto& usages = VoterSet(load_->get_configuration()).contains_node(node)
+                       ? result_.usages
+                       : result_.member_usages;
     if (auto& processor = cluster_.get_machine(node).processor)
-      result_.usages[node] = processor->take_usage();
+      usages[node] = processor->take_usage();
   }
   return std::exchange(result_, {});
+}
+
+void VoterLoad::start_node(NodeIndex node) {
+  cluster_.start_nodes({node});
+  Machine& machine = cluster_.get_machine(node);
+  leases_.try_emplace(node, cluster_.get_service(node), machine,
+                      *machine.table);
 }
 
 void VoterLoad::run_step() {
@@ -136,6 +166,13 @@ bool VoterLoad::is_recovered() const {
          });
 }
 
+void VoterLoad::suspend_node(NodeIndex node) {
+  const Time end_time = cluster_.get_time() + 3 * kSecond;
+  cluster_.set_suspended(node, true);
+  while (cluster_.get_time() < end_time) run_step();
+  cluster_.set_suspended(node, false);
+}
+
 void VoterLoad::cut_zone(NodeIndex member) {
   std::vector<NodeIndex> others;
   for (const NodeIndex node : cluster_.list_nodes()) {
@@ -151,8 +188,7 @@ void VoterLoad::cut_zone(NodeIndex member) {
   }
 }
 
-// As in AccessService, but each node copies the tokens from the voters itself.
-// The client repeats a request that fails.
+// As in AccessService. The client repeats a request that fails.
 void VoterLoad::close_source(NodeIndex node, const std::string& source) {
   ++pending_request_count_;
   VoterTable& table = *cluster_.get_machine(node).table;
@@ -185,8 +221,7 @@ void VoterLoad::close_source(NodeIndex node, const std::string& source) {
     }
   };
   table.forward_rows(rows, kAuditTimeout, finish_step);
-  table.copy_rows({kTokenRowPrefix}, get_prefix_end(kTokenRowPrefix),
-                  finish_step);
+  leases_.at(node).renew_lease(finish_step);
 }
 
 }  // namespace twinwarp::scripted

@@ -36,8 +36,14 @@ TEST(VoterLoadTest, VotersOfFourTimesTheNodesHandleNoMorePackets) {
   const VoterLoad::Result close = load.run_phase("close");
   EXPECT_TRUE(close.is_recovered);
   EXPECT_EQ(close.failed_request_count, 0);
-  for (const auto& [voter, usage] : close.usages)
+  for (const auto& [voter, usage] : close.usages) {
     EXPECT_LT(usage.handshake_count, kMaxVoterCount) << voter;
+    // Direct calls would take four for each of the two closes of a node.
+    EXPECT_LT(usage.packet_count,
+              steady.usages.at(0).packet_count * close.duration / kSecond +
+                  2 * kNodeCount)
+        << voter;
+  }
 }
 
 }  // namespace
