@@ -188,6 +188,7 @@ describes the code of its time. The [docs](../docs) describe the present.
 - [Baseline](baseline.md)
 - [From 5 to 1,000 machines](scale.md)
 - [The voters' load in a large cluster](voter-load.md)
+- [The coordinator's work at 1,000 nodes](thousand-nodes.md)
 - [One mechanism for each job](layout.md)
 - [Build time and CI time](build-time.md)
 - [Figures of earlier releases](earlier-figures.md)

@@ -6,7 +6,7 @@ The aim is 1,000 one-core nodes, 5,000 LPs and 2,000 holding sources. Which cost
 ## Method
 
 `GATEWAY_COUNT=2000 twinwarp_voter_load 1000 5000 SLOWDOWN steady kill restart stall status release` runs the real protocol in virtual time. A voter's packet costs 200 µs, a handshake 3 ms, and its code
-SLOWDOWN times the measured CPU time. A sampling profiler recorded only the coordinator's handlers. The other nodes are infinitely fast; with a finite core on all of them, the start did not end within two minutes.
+SLOWDOWN times the measured CPU time. A sampling profiler recorded only the coordinator's handlers. The other nodes are infinitely fast, unless `MEMBER_CODE_SLOWDOWN` is set.
 
 **Each figure is one run,** on a host with a load average of 50 to 100. The 1,000 nodes share one cache, so the code runs cold. The model has no plant, HTTP, disks or what-ifs.
 
@@ -52,6 +52,17 @@ Each epoch ended the suspensions, so each caused about 2,000 calls straight to t
 
 The first guess was a limit of 200 members, which would have cost 43 ms at 250. The limit is now where a primary's share falls below one revocation a second.
 One flush in 13 of the model's gateways has a late reading. Without late readings and events between nodes, grants would also work in larger clusters.
+
+## Result
+
+| Highest lag, ms | Steady | A primary killed | 1,000 closes | The coordinator paused |
+|---|---|---|---|---|
+| Before, slowdown 1 | 338 | 878 | 3,804 | |
+| Afterwards, slowdown 2 | 338 | 535 | 706 | |
+| Afterwards, slowdown 1 and a finite core on all nodes | | 480 | | 2,065 |
+
+Before, with slowdown 2, the registration of the sources alone raised the lag to over 2.3 s. In the last run the busiest relay used 51% of its core, nearly all for packets, and the median node 10%.
+A pause costs the silence timeout, which is 1.5 s at this size: a paused primary gave 2,316 ms before these changes, which do not affect that timeout.
 
 ## What remains
 
