@@ -1,11 +1,12 @@
-# twinwarp_add_layer(NAME [DEPENDS ...] [TEST_DEPENDS ...])
+# twinwarp_add_layer(NAME [DEPENDS ...] [TEST_DEPENDS ...] [TEST_COST NUMBER])
 #
 # Builds the *.cc files below the current directory, and its *.proto files, into
 # twinwarp_NAME, and the *_test.cc files into the executable NAME_test. Files
 # named *_main.cc are left to the caller. Each *_fuzzer.cc is a libFuzzer target
-# that is linked only under TWINWARP_FUZZ; see tools/fuzz.
+# that is linked only under TWINWARP_FUZZ; see tools/fuzz. CTest starts the tests
+# with the highest TEST_COST first.
 function(twinwarp_add_layer name)
-  cmake_parse_arguments(LAYER "" "" "DEPENDS;TEST_DEPENDS" ${ARGN})
+  cmake_parse_arguments(LAYER "" "TEST_COST" "DEPENDS;TEST_DEPENDS" ${ARGN})
   file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cc)
   file(GLOB_RECURSE headers CONFIGURE_DEPENDS *.h)
   file(GLOB_RECURSE tests CONFIGURE_DEPENDS *_test.cc)
@@ -59,7 +60,11 @@ function(twinwarp_add_layer name)
     twinwarp_add_unity_sources(${name}_test ${tests})
     target_link_libraries(${name}_test PRIVATE
       twinwarp_${name} ${LAYER_TEST_DEPENDS} GTest::gmock GTest::gtest_main)
+    set(properties LABELS ${name})
+    if(LAYER_TEST_COST)
+      list(APPEND properties COST ${LAYER_TEST_COST})
+    endif()
     gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST
-                         DISCOVERY_TIMEOUT 60 PROPERTIES LABELS ${name})
+                         DISCOVERY_TIMEOUT 60 PROPERTIES ${properties})
   endif()
 endfunction()

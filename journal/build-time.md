@@ -74,3 +74,16 @@ clang-tidy spent its time in the headers: 19 s of user time for one route file, 
 the unit of 31 files. It now runs on the units. Three checks see only the main file, so each source
 is also parsed alone for them (5 s), which finds missing includes too. A planted fault of each kind
 (naming, use after move, unused declaration, missing include) was reported.
+
+## The critical path at version 6
+
+CI took 2,754 s on 32 cores, although its 470 CPU-minutes need only 900 s of them. Three serial tails caused the rest.
+
+| Tail | Before | Change | After |
+|---|---|---|---|
+| The plant's handler under AddressSanitizer | Over 10 min to compile | Sanitized builds omit `gnu::flatten` | 38 s of CPU time |
+| `SeedDeterminesEveryMessage` under it | Over 8 min, and it started last | Six groups of seeds, and one test that the fingerprints differ. The simulator's tests start first. | 10 or 30 runs in a test instead of 60 |
+| `test_fields_of_a_what_if` under it | Most of the step's 860 s | Four shards for each scenario, which start first | Not measured alone |
+
+That step had as many jobs as the others for 40% of the work, so it ran alone for half of its time. It now has 32 jobs, and the others 12 each.
+The last two steps stay in sequence, since both check for stalls and need idle cores.

@@ -1,4 +1,4 @@
-twinwarp_add_layer(simulator DEPENDS twinwarp_scenario)
+twinwarp_add_layer(simulator DEPENDS twinwarp_scenario TEST_COST 100)
 add_executable(twinwarp_simulator_main simulator_main.cc)
 set_target_properties(twinwarp_simulator_main PROPERTIES
                       OUTPUT_NAME twinwarp_simulator)

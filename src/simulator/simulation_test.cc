@@ -9,15 +9,30 @@ namespace {
 
 constexpr std::uint64_t kSeedCount = 30;
 
-TEST(SimulationTest, SeedDeterminesEveryMessage) {
-  std::set<std::uint64_t> fingerprints;
-  for (std::uint64_t seed = 0; seed < kSeedCount; ++seed) {
+// CTest runs the groups in parallel.
+constexpr std::uint64_t kSeedGroupSize = 5;
+
+// The parameter is the first seed of a group.
+class SeedGroupTest : public testing::TestWithParam<std::uint64_t> {};
+
+TEST_P(SeedGroupTest, SeedDeterminesEveryMessage) {
+  for (std::uint64_t offset = 0; offset < kSeedGroupSize; ++offset) {
+    const std::uint64_t seed = GetParam() + offset;
     const std::uint64_t fingerprint =
         run_simulation({.seed = seed}).fingerprint;
     EXPECT_EQ(run_simulation({.seed = seed}).fingerprint, fingerprint)
         << "seed=" << seed;
-    fingerprints.insert(fingerprint);
   }
+}
+
+INSTANTIATE_TEST_SUITE_P(Simulation, SeedGroupTest,
+                         testing::Range(std::uint64_t{0}, kSeedCount,
+                                        kSeedGroupSize));
+
+TEST(SimulationTest, SeedsHaveDistinctFingerprints) {
+  std::set<std::uint64_t> fingerprints;
+  for (std::uint64_t seed = 0; seed < kSeedCount; ++seed)
+    fingerprints.insert(run_simulation({.seed = seed}).fingerprint);
   EXPECT_EQ(fingerprints.size(), kSeedCount);
 }
 
