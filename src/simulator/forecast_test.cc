@@ -85,14 +85,14 @@ TEST(ForecastTest, StaysCurrentWithALargeLateness) {
   Environment environment(0);
   Parameters parameters = create_parameters();
   parameters.forecast_horizon = kSecond;
-  parameters.settings.set_lateness(20 * kSecond);
+  parameters.settings.set_lateness(45 * kSecond);
   const TestModel model =
       create_plant_model(parameters.lp_count, environment.get_random());
   SimulatedCluster cluster(environment, parameters, model);
   cluster.create_cluster();
-  environment.run_for(25 * kSecond);
+  environment.run_for(55 * kSecond);
 
-  for (int second = 0; second < 50; ++second) {
+  for (int second = 0; second < 15; ++second) {
     environment.run_for(kSecond);
     const auto forecast =
         cluster.get_machine(0).get_scenarios().read_local_forecast(

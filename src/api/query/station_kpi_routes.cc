@@ -26,18 +26,29 @@ constexpr auto kStationColumns = std::to_array<std::string_view>(
      "working_share", "starved_share", "blocked_share", "down_share",
      "setup_share", "off_shift_share", "observed_share", "covered_seconds"});
 
-// A SnapshotFunction. Returns each object that is or was a station, followed by
-// its sample.
+// `objects` is sorted. The result has one bit for each object up to the last.
+std::string encode_object_bitmap(const std::vector<ObjectIndex>& objects) {
+  std::vector<std::uint8_t> bitmap(objects.empty() ? 0
+                                                   : objects.back() / 8 + 1);
+  for (const ObjectIndex object : objects)
+    bitmap[object / 8] |= 1U << (object % 8);
+  return std::string(get_array_bytes(bitmap));
+}
+
+bool contains_object(std::string_view bitmap, ObjectIndex object) {
+  return object / 8 < bitmap.size() &&
+         (static_cast<std::uint8_t>(bitmap[object / 8]) >> (object % 8) & 1U) !=
+             0;
+}
+
+// A SnapshotFunction. Returns each object of `bitmap`, whatever its type in
+// this revision, followed by its sample.
 std::string encode_station_samples(const PlantVersion& plant,
                                    const Snapshot& snapshot,
-                                   std::string_view /*argument*/) {
+                                   std::string_view bitmap) {
   std::string bytes;
   for (const ObjectState& state : snapshot.objects) {
-    const auto& object = plant.get_definition().objects[state.object];
-    if (!plant::is_station(object.type) &&
-        object.type != plant::ObjectType::kRemoved) {
-      continue;
-    }
+    if (!contains_object(bitmap, state.object)) continue;
     append_record(bytes, state.object);
     append_sized_bytes(bytes, encode_kpi_sample(take_kpi_sample(plant, snapshot,
                                                                 state.object)));
@@ -68,7 +79,9 @@ class StationKpiReader : public KpiReader {
   StationKpiReader(ApiContext& context, Responder responder,
                    StationKpiRequest request, Quota::Reservation reservation)
       : KpiReader(context, std::move(responder),
-                  {.function = "station_kpis", .is_memory_reserved = true}),
+                  {.function = "station_kpis",
+                   .argument = encode_object_bitmap(request.stations),
+                   .is_memory_reserved = true}),
         request_(std::move(request)),
         reservation_(std::move(reservation)),
         row_texts_(request_.stations.size()) {

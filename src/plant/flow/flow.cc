@@ -522,6 +522,8 @@ bool release_part(AnyStep auto& step) {
     return false;
   }
   if (retire_first_part(step)) return true;
+  // The search for a batch's color may visit every part.
+  if (forms_batches(step) && awaits_all_outputs(step)) return false;
   const std::uint32_t position = select_leaving_part(step);
   const std::optional<std::size_t> output =
       select_output(step, step.get_slot(position));

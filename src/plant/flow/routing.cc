@@ -150,6 +150,22 @@ void request_output(Step& step, const Part& part) {
   }
 }
 
+bool awaits_all_outputs(Step& step) {
+  if (step.is_tracked() || step.get_object().routing == Routing::kPercentage)
+    return false;
+  for (std::size_t output = 0; output < step.get_object().outputs.size();
+       ++output) {
+    const OutputState& state = step.get_output(output);
+    if (state.credit_count > state.withheld_count ||
+        (step.get_output_links()[output].credit_mode ==
+             CreditMode::kOnRequest &&
+         state.request == Request::kNone)) {
+      return false;
+    }
+  }
+  return true;
+}
+
 std::uint32_t select_batch_part(const Step& step) {
   const StateView state = step.get_view();
   const auto batch = state.copy_record<BatchRecord>();

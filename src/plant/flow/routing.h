@@ -35,6 +35,9 @@ void request_output(Step& step, const Part& part);
 // batch, or 0 if the batch is complete or there is no such part.
 std::uint32_t select_batch_part(const Step& step);
 
+// True only if select_output would return and change nothing, for every part.
+bool awaits_all_outputs(Step& step);
+
 // Adds `part`, which is leaving, to the current batch or starts a new one.
 void count_batch_part(Step& step, const Part& part);
 

@@ -111,24 +111,6 @@ def test_change_fails_if_one_of_two_moves_is_rejected(start_api, tmp_path):
     check_promise(result.returncode != 0, result.stdout)
 
 
-# Known issue: A station's row of KPIs omits the time before an edit made it a station.
-@expected_failure
-def test_station_row_covers_the_former_type(start_api):
-    conveyor = {"name": "seal", "type": "conveyor", "capacity": 1, "travel_time": "1s"}
-    api = start_api(create_plant(create_line(conveyor)), "--initial-downtime=1m")
-    edited_plant = create_plant(create_line(create_station("seal", "1s")))
-    end = commit_request(api, "/v1/plant", edited_plant) + MILLISECOND
-    interval = {"from_": get_start_time(api), "to": end}
-
-    (row,) = api.get_json("/v1/kpis/stations", **interval)["rows"]
-
-    kpis = api.get_json("/v1/kpis", object="seal", **interval)["object"]
-    assert kpis["job_count"] > 50
-    check_promise(
-        row["job_count"] == kpis["job_count"] or "covered_seconds" in row, row
-    )
-
-
 # Known issue: During a long hold, a speculative read can lack parts from other LPs.
 @timing_dependent_failure
 def test_speculative_read_has_the_parts_of_other_lps(start_api):

@@ -1,6 +1,5 @@
 """Open bugs of what-ifs and their scheduler."""
 
-import contextlib
 import time
 
 import pytest
@@ -8,32 +7,21 @@ import pytest
 from end_to_end.api import test_sustainability
 from end_to_end.known_issues.plants import (
     commit_request,
-    create_buffer,
     create_line,
     create_parallel_lines,
     create_plant,
     create_station,
     get_start_time,
 )
-from local_cluster import REPOSITORY, parse_time, wait_until
+from local_cluster import REPOSITORY, parse_time
 from support.api_contract import SECOND
 from support.known_issues import check_promise, expected_failure
-from support.what_if_support import run_scenario, submit_scenario
+from support.what_if_support import run_scenario
 
 pytestmark = pytest.mark.idle_cores
 
 HOUR = 3600 * SECOND
 WELD_PLANT = create_plant(create_line(create_station("weld", "60s")))
-
-
-def poll_until_finished(api, path, timeout):
-    """Returns the scenario once it has finished, or as it is after `timeout`."""
-    with contextlib.suppress(TimeoutError):
-        wait_until(
-            lambda: api.cluster.get_json(path)["status"] not in ("queued", "running"),
-            timeout,
-        )
-    return api.get_json(path)
 
 
 # Known issue: An order that ships on time can count as late.
@@ -80,20 +68,6 @@ def test_precision_equals_its_number_of_replications(start_api):
         count = result["replication_count"]
         expected = run_scenario(api, seed=seed, replications=count, **request)["result"]
         check_promise(result == expected, f"{seed=}")
-
-
-# Known issue: A what-if with a very large batching buffer does not finish.
-@expected_failure
-def test_what_if_with_a_large_batching_buffer_finishes(start_api):
-    line = create_line(create_buffer("store", 5), create_station("booth", "60s"))
-    api = start_api(create_plant(line))
-    change = {"object": "store", "set": {"capacity": 1_000_000, "batch_size": 5}}
-
-    path = submit_scenario(api, horizon="1h", changes=[change])
-
-    # Without batch_size it takes about a second.
-    scenario = poll_until_finished(api, path, 10)
-    check_promise(scenario["status"] == "done", scenario["progress"])
 
 
 # Known issue: A what-if's edited plant can exceed the event rate limit.

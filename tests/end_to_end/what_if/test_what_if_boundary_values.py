@@ -7,8 +7,15 @@ from urllib.parse import quote, urlencode
 
 import pytest
 
+from end_to_end.known_issues.plants import (
+    create_buffer,
+    create_line,
+    create_plant,
+    create_station,
+)
 from local_cluster import REPOSITORY, wait_until
-from support.api_contract import list_operations, resolve_reference
+from support.api_contract import ApiClient, list_operations, resolve_reference
+from support.what_if_support import run_scenario
 
 pytestmark = pytest.mark.idle_cores
 
@@ -159,3 +166,15 @@ def test_query_parameters(node):
             for name in [name for name in query if f"{{{name}}}" in pattern]:
                 path = path.format(**{name: quote(str(query.pop(name)))})
             send_request(node, "GET", f"{path}?{urlencode(query)}")
+
+
+def test_what_if_with_a_large_batching_buffer_finishes(start_cluster):
+    line = create_line(create_buffer("store", 5), create_station("booth", "60s"))
+    plant = create_plant(line)
+    api = ApiClient(start_cluster("--forecast-horizon=0s", plant=plant, node_count=1))
+    change = {"object": "store", "set": {"capacity": 1_000_000, "batch_size": 5}}
+
+    # It takes seconds; a search of the buffer at each arrival takes over a minute.
+    scenario = run_scenario(api, horizon="1h", changes=[change])
+
+    assert scenario["result"]["replication_count"] == 1
