@@ -68,5 +68,6 @@ A pause costs the silence timeout, which is 1.5 s at this size: a paused primary
 
 - The task that starts a recovery still takes about 30 ms, and the activation 18 ms. No function has over a third: they copy, compare and serialize configurations of 5,000 messages.
 - Each node parses both configurations, about 5 ms, before it forwards them to the next of three levels.
-- While a zone's 333 nodes are suspected, the coordinator scans them, its calls and its routes at each tick, for about a quarter of its core.
+- The cut of the coordinator's zone raised the lag to 3.1 s, in two epochs. Only the coordinator that was cut off was profiled.
+- The scheduler of what-ifs is not in the model. It copies a table of all nodes for each waiting scenario at each dispatch.
 - Each write of the register's state sends the whole placement, about 250 kB, to each voter.

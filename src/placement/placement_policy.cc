@@ -2,8 +2,10 @@
 
 #include <algorithm>
 #include <map>
+#include <tuple>
 #include <utility>
 
+#include "placement/placement.h"
 #include "placement/zones.h"
 
 namespace twinwarp {
@@ -51,10 +53,40 @@ void PlacementPolicy::select_replicas(std::size_t zone_limit,
   zone_loads_.clear();
   for (const NodeIndex node : ring_)
     ++zone_loads_[nodes_[node].zone][nodes_[node].replica_count];
+  const std::vector<Block> blocks = list_blocks(groups);
   for (bool has_moved = true; std::exchange(has_moved, false);) {
-    for (ReplicaGroup& group : groups)
-      has_moved |= balance_group(group, zone_limit);
+    for (const Block& block : blocks)
+      has_moved |= balance_group(*block.front(), block.size(), zone_limit);
   }
+  for (const Block& block : blocks) {
+    for (ReplicaGroup* const group : block) group->nodes = block.front()->nodes;
+  }
+}
+
+std::vector<PlacementPolicy::Block> PlacementPolicy::list_blocks(
+    std::span<ReplicaGroup> groups) const {
+  // Each distinct group is a log with its own packets. With few nodes, and few
+  // LPs for each, an even split is worth more. See
+  // journal/bugs/scattered_logs.md.
+  constexpr std::size_t kMinLpsPerNode = 16;
+  constexpr std::size_t kMaxEvenlySplitNodeCount = 128;
+  const bool merges_groups = nodes_.size() > kMaxEvenlySplitNodeCount ||
+                             (nodes_.size() >= kLargeClusterNodeCount &&
+                              groups.size() >= kMinLpsPerNode * nodes_.size());
+  const auto is_less = [](const ReplicaGroup* left, const ReplicaGroup* right) {
+    return std::tie(left->home, left->pinned_count, left->nodes) <
+           std::tie(right->home, right->pinned_count, right->nodes);
+  };
+  std::map<const ReplicaGroup*, std::size_t, decltype(is_less)> indexes;
+  std::vector<Block> blocks;
+  for (ReplicaGroup& group : groups) {
+    const std::size_t index =
+        merges_groups ? indexes.try_emplace(&group, blocks.size()).first->second
+                      : blocks.size();
+    if (index == blocks.size()) blocks.emplace_back();
+    blocks[index].push_back(&group);
+  }
+  return blocks;
 }
 
 void PlacementPolicy::select_witnesses(pb::LpPlacement& placement) const {
@@ -142,14 +174,14 @@ void PlacementPolicy::set_load(NodeIndex node, std::size_t replica_count) {
   ++loads[nodes_[node].replica_count = replica_count];
 }
 
-bool PlacementPolicy::balance_group(ReplicaGroup& group,
+bool PlacementPolicy::balance_group(ReplicaGroup& group, std::size_t lp_count,
                                     std::size_t zone_limit) {
   bool has_moved = false;
   for (std::size_t index = group.pinned_count; index < group.nodes.size();
        ++index) {
     const NodeIndex source = group.nodes[index];
-    // Of group.nodes[index], without this replica.
-    std::size_t load = nodes_[source].replica_count - 1;
+    // Of group.nodes[index], without these replicas.
+    std::size_t load = nodes_[source].replica_count - lp_count;
     const std::size_t lowest_load =
         find_lowest_load(group.nodes, index, zone_limit);
     if (load <= lowest_load) continue;
@@ -166,8 +198,8 @@ bool PlacementPolicy::balance_group(ReplicaGroup& group,
       }
     }
     if (group.nodes[index] == source) continue;
-    set_load(source, nodes_[source].replica_count - 1);
-    set_load(group.nodes[index], load + 1);
+    set_load(source, nodes_[source].replica_count - lp_count);
+    set_load(group.nodes[index], load + lp_count);
     has_moved = true;
   }
   return has_moved;

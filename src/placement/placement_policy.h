@@ -51,6 +51,10 @@ class PlacementPolicy {
     std::size_t replica_count = 0;
   };
 
+  // Equal groups, which the balancing moves together.
+  using Block = std::vector<ReplicaGroup*>;
+
+  std::vector<Block> list_blocks(std::span<ReplicaGroup> groups) const;
   // Whether `node` may be nodes[index], or be appended if `index` is the size.
   bool can_place_node(std::span<const NodeIndex> nodes, std::size_t index,
                       NodeIndex node, std::size_t zone_limit) const;
@@ -60,8 +64,10 @@ class PlacementPolicy {
   std::size_t find_lowest_load(std::span<const NodeIndex> nodes,
                                std::size_t index, std::size_t zone_limit) const;
   void set_load(NodeIndex node, std::size_t replica_count);
-  // Returns whether it has moved a replica to a node with fewer.
-  bool balance_group(ReplicaGroup& group, std::size_t zone_limit);
+  // Returns whether it has moved a replica to a node with fewer. `group`
+  // stands for `lp_count` LPs.
+  bool balance_group(ReplicaGroup& group, std::size_t lp_count,
+                     std::size_t zone_limit);
 
   const std::size_t replica_count_;
   // By node index.

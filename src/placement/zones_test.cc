@@ -30,7 +30,8 @@ std::string create_layout(const std::vector<std::size_t>& sizes) {
 pb::Configuration place_layout(std::string_view layout,
                                const pb::Configuration& previous = {},
                                const std::set<NodeIndex>& evicted = {},
-                               const std::set<NodeIndex>& drained = {}) {
+                               const std::set<NodeIndex>& drained = {},
+                               LpIndex lp_count = 400) {
   const std::vector<std::string> names = parse_zones(layout);
   pb::Configuration configuration;
   for (const NodeIndex voter : choose_voters(names))
@@ -44,7 +45,7 @@ pb::Configuration place_layout(std::string_view layout,
       member.set_state(pb::Member::DRAINED);
     if (evicted.contains(node)) member.set_state(pb::Member::EVICTED);
   }
-  place_lps(previous, drained, 400, 3, configuration);
+  place_lps(previous, drained, lp_count, 3, configuration);
   return configuration;
 }
 
@@ -145,6 +146,50 @@ TEST(ZonesTest, SurvivorsShareALostZoneUntilItReturns) {
     EXPECT_LE(find_max_lp_count(configuration, list_replica_lps), 30);
   }
   EXPECT_EQ(configuration.SerializeAsString(), healthy.SerializeAsString());
+}
+
+// Returns the most distinct logs of which one node is a member.
+std::size_t find_max_log_count(const pb::Configuration& configuration) {
+  std::map<NodeIndex, std::set<std::vector<NodeIndex>>> logs;
+  std::size_t count = 0;
+  for (LpIndex lp = 0; std::cmp_less(lp, configuration.lps_size()); ++lp) {
+    const std::vector<NodeIndex> members = list_log_members(configuration, lp);
+    for (const NodeIndex node : members) {
+      logs[node].insert(members);
+      count = std::max(count, logs[node].size());
+    }
+  }
+  return count;
+}
+
+TEST(ZonesTest, ALargeClusterKeepsTheLpsOfAHomeInFewLogs) {
+  constexpr LpIndex kLpCount = 5000;
+  for (const std::size_t node_count : {80, 160, 1000}) {
+    std::string layout;
+    while (layout.size() < node_count) layout += "abc"[layout.size() % 3];
+    const pb::Configuration healthy =
+        place_layout(layout, {}, {}, {}, kLpCount);
+    const std::size_t home_lp_count = kLpCount / (node_count - 5) + 1;
+    pb::Configuration configuration = healthy;
+    for (const std::set<NodeIndex>& evicted : {std::set<NodeIndex>{34},
+                                               {34, 35},
+                                               create_zone_map(healthy).at("a"),
+                                               {}}) {
+      SCOPED_TRACE(
+          testing::PrintToString(std::pair(node_count, evicted.size())));
+      configuration =
+          place_layout(layout, configuration, evicted, {}, kLpCount);
+      EXPECT_GE(find_min_zone_count(configuration), 2);
+      EXPECT_LE(find_max_log_count(configuration), 15);
+      EXPECT_LE(find_max_lp_count(configuration, list_replica_lps),
+                (evicted.size() > 2 ? 6 : 4) * home_lp_count);
+      EXPECT_EQ(count_moved_replicas(
+                    configuration,
+                    place_layout(layout, configuration, evicted, {}, kLpCount)),
+                0);
+    }
+    EXPECT_EQ(configuration.SerializeAsString(), healthy.SerializeAsString());
+  }
 }
 
 TEST(ZonesTest, DrainOrJoinMovesFewReplicas) {
