@@ -23,8 +23,6 @@ from harness.faulty_cluster import FaultyCluster
 from harness.network import Link
 from local_cluster import BINARY, run_twinwarp
 
-# Under libfaketime, a node that starts with a negative offset beyond the host's
-# uptime has its timers set that far in the future.
 _CLOCK_OFFSETS = ["+1h", "-60", "+30d", "-20", "+0.8", "-0.8", "+4", "-4"]
 _DISK_FAULTS = ["old", "old", "empty", "damaged files", "damaged blocks"]
 

@@ -4,6 +4,7 @@ import contextlib
 import random
 import shutil
 import signal
+import subprocess
 import time
 from pathlib import Path
 from typing import Callable, Iterator
@@ -78,8 +79,12 @@ def _get_clock_path(cluster: FaultyCluster, node: int) -> Path:
 
 def create_clock_environment(cluster: FaultyCluster, node: int) -> dict[str, str]:
     """Returns the variables with which `node` follows set_clock_offset."""
+    library = cluster.directory / "real_timerfd.so"
+    if not library.exists():
+        source = Path(__file__).with_name("real_timerfd.c")
+        subprocess.run(["cc", "-shared", "-fPIC", source, "-o", library], check=True)
     return {
-        "LD_PRELOAD": "/usr/$LIB/faketime/libfaketimeMT.so.1",
+        "LD_PRELOAD": f"{library}:/usr/$LIB/faketime/libfaketimeMT.so.1",
         "FAKETIME_TIMESTAMP_FILE": str(_get_clock_path(cluster, node)),
         "FAKETIME_CACHE_DURATION": "1",
         "FAKETIME_DONT_FAKE_MONOTONIC": "1",

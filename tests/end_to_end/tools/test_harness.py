@@ -3,12 +3,16 @@
 import errno
 import os
 import socket
+import subprocess
+import sys
 import time
+import types
 from concurrent.futures import ProcessPoolExecutor
 
 import pytest
 
 from harness.disk import LoopDisk
+from harness.faults import create_clock_environment, set_clock_offset
 from harness.markers import requires_virtual_devices
 from harness.network import Network, enter_private_namespaces, get_group_id
 
@@ -96,3 +100,22 @@ def measure_delay(delay):
 
 def test_delays_packets():
     assert run_in_private_namespaces(measure_delay, 0.05) >= 0.05
+
+
+def test_clock_offset_does_not_delay_a_timer_that_is_due(tmp_path):
+    cluster = types.SimpleNamespace(directory=tmp_path)
+    set_clock_offset(cluster, 0, "-3650d")
+    script = """
+import ctypes, select, time
+libc = ctypes.CDLL(None)
+timer = libc.timerfd_create(time.CLOCK_MONOTONIC, 0)
+TFD_TIMER_ABSTIME = 1
+libc.timerfd_settime(timer, TFD_TIMER_ABSTIME, (ctypes.c_long * 4)(0, 0, 0, 1), None)
+print(len(select.select([timer], [], [], 5)[0]), int(time.time()))
+"""
+    environment = create_clock_environment(cluster, 0)
+    output = subprocess.check_output([sys.executable, "-c", script], env=environment)
+
+    expired_count, wall_seconds = map(int, output.split())
+    assert expired_count == 1
+    assert wall_seconds < time.time() - 3649 * 86400
