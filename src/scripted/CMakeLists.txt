@@ -1,5 +1,6 @@
 if(TWINWARP_BUILD_TESTS)
-  twinwarp_add_layer(scripted DEPENDS twinwarp_late_archive twinwarp_table)
+  twinwarp_add_layer(scripted DEPENDS twinwarp_late_archive twinwarp_table
+                     TEST_COST 50)
   foreach(name virtual_lag voter_load)
     add_executable(twinwarp_${name} ${name}_main.cc)
     target_link_libraries(twinwarp_${name} PRIVATE twinwarp_scripted)
