@@ -154,17 +154,21 @@ void HoldManager::hold_sources(const pb::HoldRequest& request, Time commit_time,
       added_sources.push_back(source);
     }
   }
-  const auto done = [this, request, reply = std::move(reply),
-                     result]() mutable {
+  std::vector<std::string> names;
+  names.reserve(request.entries_size());
+  for (const pb::HoldRequest::Entry& entry : request.entries())
+    names.push_back(entry.source());
+  auto done = [this, names = std::move(names), reply = std::move(reply),
+               result]() mutable {
     // This reply would undo the wave of an announcement that it follows.
-    for (const pb::HoldRequest::Entry& entry : request.entries()) {
-      if (announcements_.is_announced(entry.source()))
-        result.add_deferred_sources(entry.source());
+    for (const std::string& source : names) {
+      if (announcements_.is_announced(source))
+        result.add_deferred_sources(source);
     }
     reply(result);
   };
   if (added_sources.empty() && new_owners.empty() && !has_future_watermark)
-    return proposer_.confirm_leadership(done);
+    return proposer_.confirm_leadership(std::move(done));
   write_sources(
       [&](pb::ControlState& state) {
         for (const std::string& source : added_sources) {
@@ -173,7 +177,7 @@ void HoldManager::hold_sources(const pb::HoldRequest& request, Time commit_time,
         for (const auto& [source, areas] : new_owners)
           add_hold_owner(source, areas, state);
       },
-      done);
+      std::move(done));
 }
 
 bool HoldManager::refuse_closed_source(const pb::HoldRequest::Entry& entry,

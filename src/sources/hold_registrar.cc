@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <iterator>
 #include <memory>
 #include <utility>
 
@@ -17,8 +18,10 @@ HoldRegistrar::HoldRegistrar(const NodeContext& context, ClusterView& view,
     : context_(context), view_(view), clock_(clock) {
   context.messenger.register_service<pb::RelayedHolds, pb::HoldReply>(
       [this](Peer, pb::RelayedHolds& request, Callback<pb::HoldReply> reply) {
-        const auto& entries = request.holds().entries();
-        queue_holds(0, {{entries.begin(), entries.end()}, {std::move(reply)}});
+        auto& entries = *request.mutable_holds()->mutable_entries();
+        queue_holds(0, {{std::make_move_iterator(entries.begin()),
+                         std::make_move_iterator(entries.end())},
+                        {std::move(reply)}});
       });
 }
 
@@ -217,8 +220,8 @@ void HoldRegistrar::send_request(std::size_t tree) {
   Holds holds = std::exchange(uplink.queued, {});
   uplink.sent_waiters = std::move(holds.waiters);
   pb::RelayedHolds request;
-  request.mutable_holds()->mutable_entries()->Add(holds.entries.begin(),
-                                                  holds.entries.end());
+  for (pb::HoldRequest::Entry& entry : holds.entries)
+    *request.mutable_holds()->add_entries() = std::move(entry);
   if (!view_.is_connected) {
     return finish_request(tree, absl::UnavailableError(fmt::format(
                                     "node {} cannot reach the coordinator",
