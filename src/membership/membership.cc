@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <functional>
 #include <iterator>
 #include <tuple>
 #include <utility>
@@ -77,11 +78,16 @@ void Membership::start_health_check(const pb::Configuration& activated) {
   for (const NodeIndex index : checked_nodes_) {
     detector_.suspect_node(index, -std::ssize(checked_nodes_) * kProbeDuration);
   }
-  // Nobody reports a node whose observers have failed with it.
+  // Nobody reports a node whose observers have failed with it. A few suspects
+  // are usual on noisy machines, and the probes would saturate this node.
   for (const auto& [name, zone] : create_zone_map(activated)) {
-    if (std::ranges::count_if(zone, [this](NodeIndex index) {
-          return detector_.is_suspected(index);
-        }) < 2)
+    const auto count_nodes = [this, &nodes = zone](auto predicate) {
+      return std::ranges::count_if(nodes,
+                                   std::bind_front(predicate, &detector_));
+    };
+    if (count_nodes(&FailureDetector::has_failed) < 2 &&
+        count_nodes(&FailureDetector::is_suspected) <
+            std::max<std::ptrdiff_t>(2, std::ssize(zone) / 2))
       continue;
     for (const NodeIndex index : zone) {
       if (is_member(index)) detector_.suspect_node(index, 0);
