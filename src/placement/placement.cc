@@ -13,21 +13,25 @@
 namespace twinwarp {
 namespace {
 
+// With more members, the control nodes hold no LPs. Up to the second limit they
+// remain their homes, so that no other LP moves. See journal/lag-tail.md.
+constexpr std::uint32_t kMaxSharedMemberCount = 63;
+constexpr std::uint32_t kMaxSharedHomeCount = 128;
+
 // Waves take much of a control node's core in a large cluster, and so does a
 // share of a large plant. With few nodes and few LPs for each, an even split
 // is worth more. See journal/large-plant-lag.md.
 void erase_dedicated_nodes(const pb::Configuration& configuration,
-                           LpIndex lp_count,
+                           LpIndex lp_count, std::uint32_t max_member_count,
                            std::vector<NodeIndex>& sorted_nodes) {
   constexpr LpIndex kMinLpsPerMember = 16;
-  constexpr std::uint32_t kMaxSharedMemberCount = 128;
   const std::uint32_t member_count = configuration.members_size();
   const VoterSet voters(configuration);
   std::vector<NodeIndex> others;
   std::ranges::set_difference(sorted_nodes, voters, std::back_inserter(others));
   if (member_count >= kLargeClusterNodeCount &&
       (lp_count >= kMinLpsPerMember * member_count ||
-       member_count > kMaxSharedMemberCount) &&
+       member_count > max_member_count) &&
       others.size() >= voters.size()) {
     sorted_nodes = std::move(others);
   }
@@ -40,7 +44,7 @@ std::vector<NodeIndex> list_ring_nodes(const pb::Configuration& configuration,
   for (const pb::Member& member : configuration.members()) {
     if (member.state() == pb::Member::ACTIVE) nodes.push_back(member.index());
   }
-  erase_dedicated_nodes(configuration, lp_count, nodes);
+  erase_dedicated_nodes(configuration, lp_count, kMaxSharedMemberCount, nodes);
   return nodes;
 }
 
@@ -271,7 +275,7 @@ void place_lps(const pb::Configuration& previous,
       candidates.push_back(member.index());
     }
   }
-  erase_dedicated_nodes(next, lp_count, candidates);
+  erase_dedicated_nodes(next, lp_count, kMaxSharedHomeCount, candidates);
   const std::vector<NodeIndex> active = list_ring_nodes(next, lp_count);
   // Otherwise one node would hold two replicas of an LP.
   TWINWARP_CHECK(active.size() >= replica_count && next.lps().empty());
