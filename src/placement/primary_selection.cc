@@ -21,8 +21,8 @@ namespace {
 // A primary moves to a replica that stalls less than half as much, and by this
 // margin. It returns at half of the margin.
 constexpr std::uint32_t kStallMarginMilliseconds = 200;
-// Twice the LPs, the most that a node gets, then leave it below the share at
-// which the LoadBalancer relieves it.
+// Twice the LPs then leave a node below the share at which the LoadBalancer
+// relieves it.
 constexpr std::uint32_t kMaxTargetCpuPercent = 30;
 
 // A predicate for the members of a set that is not empty, without a search.
@@ -294,8 +294,12 @@ bool select_primaries(const pb::Configuration& previous,
       orphans.push_back(lp);
     }
   }
-  const auto limit =
-      std::max<std::size_t>(1, 2 * next.lps_size() / nodes.size());
+  // A large cluster has many noisy nodes, and commit waits for each one whose
+  // LPs find no capacity on its two partners. See journal/lag-tail.md.
+  const std::size_t max_share_count =
+      std::cmp_less(next.members_size(), kLargeClusterNodeCount) ? 2 : 3;
+  const auto limit = std::max<std::size_t>(
+      1, max_share_count * next.lps_size() / nodes.size());
   for (const LpIndex lp : orphans) selector.assign_to_best_replica(lp, limit);
   selector.limit_lp_counts(limit);
   if (is_previous_complete) selector.move_to_quiet_nodes(limit);
