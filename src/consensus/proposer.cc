@@ -30,17 +30,23 @@ Proposer::Proposer(const NodeContext& context, ClockObserver on_clock_sample,
   request_grants(Phase::kPoll, pb::PollRequest());
 }
 
-std::optional<Proposer::Handover> Proposer::create_handover() {
+bool Proposer::has_recent_support() const {
   const Time oldest_time = context_.clock.get_monotonic_time() -
                            2 * context_.get_heartbeat_interval();
-  std::uint32_t supporter_count = 0;
+  const auto is_recent = [oldest_time](const auto& entry) {
+    return entry.second.request_time >= oldest_time;
+  };
+  return !has_failed_ &&
+         std::cmp_greater_equal(std::ranges::count_if(voters_, is_recent),
+                                context_.get_quorum_size());
+}
+
+std::optional<Proposer::Handover> Proposer::create_handover() {
+  if (!has_recent_support()) return std::nullopt;
   Handover handover{value_, std::move(state_), waiters_.empty()};
   for (const auto& [voter, link] : voters_) {
-    if (link.request_time >= oldest_time) ++supporter_count;
     if (link.has_state) handover.voters_with_state.insert(voter);
   }
-  if (has_failed_ || supporter_count < context_.get_quorum_size())
-    return std::nullopt;
   return handover;
 }
 

@@ -41,8 +41,10 @@ class Proposer {
            std::uint64_t minimum_ballot, std::function<void()> on_elected,
            std::optional<Handover> handover = std::nullopt);
 
-  // Returns nothing unless a quorum has just supported this proposer. Without a
-  // poll, a node that is cut off would depose its successor when it returns.
+  // Whether a quorum has granted a request of the last two heartbeats.
+  bool has_recent_support() const;
+  // Returns nothing unless has_recent_support(). Without a poll, a node that is
+  // cut off would depose its successor when it returns.
   // It moves the state out, so only the destructor may follow.
   std::optional<Handover> create_handover();
 

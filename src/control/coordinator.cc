@@ -102,13 +102,25 @@ void Coordinator::tick() {
     return machine_.end_epoch();
   }
   if (const Time now = context_.get_running_time();
-      now >= next_supervision_time_ || has_urgent_step()) {
+      !awaits_support(now) &&
+      (now >= next_supervision_time_ || has_urgent_step())) {
     next_supervision_time_ =
         now + std::max(kSupervisionInterval, kSupervisionIntervalPerNode *
                                                  context_.get_member_count());
     supervise_epoch();
   }
   if (driver_) driver_->advance_round();
+}
+
+// After a stall of this node, its probes are overdue too. And an epoch that
+// ended now would have no handover, so the next one would restart all terms.
+bool Coordinator::awaits_support(Time now) {
+  support_deadline_ =
+      proposer_.has_recent_support()
+          ? kMaxTime
+          : std::min(support_deadline_,
+                     now + 2 * context_.get_heartbeat_interval());
+  return support_deadline_ != kMaxTime && now < support_deadline_;
 }
 
 // The waves so detect a silent primary without any message of their own.

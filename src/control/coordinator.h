@@ -113,6 +113,8 @@ class Coordinator {
   using Outcome = CoordinatorMachine::Outcome;
 
   void finish_election();
+  // `now` is the running time.
+  bool awaits_support(Time now);
   void suspect_awaited_primaries();
   void check_health();
   void start_recovery();
@@ -154,6 +156,9 @@ class Coordinator {
   CoordinatorMachine machine_{state_.recovery_attempts,
                               context_.get_running_time()};
   Time next_supervision_time_ = 0;
+  // Supervision waits for the voters until this running time; kMaxTime while a
+  // quorum answers promptly.
+  Time support_deadline_ = kMaxTime;
   mutable Time next_urgent_check_time_ = 0;
   // By clock_, from the start of the recovery on.
   Time last_tick_time_ = 0;
