@@ -291,7 +291,7 @@ void Voter::abandon_leader(NodeIndex leader) {
   if (leader_ != leader) return;
   leader_contact_time_ =
       std::min(leader_contact_time_, context_.tasks.get_observed_time() -
-                                         context_.get_silence_timeout());
+                                         context_.get_coordinator_timeout());
 }
 
 void Voter::rejoin_if_superseded(const pb::Generation& generation) {

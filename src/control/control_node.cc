@@ -7,6 +7,7 @@
 
 #include "commit/update_batch.h"
 #include "control/loss_declaration.h"
+#include "control/successor_rank.h"
 #include "placement/placement.h"
 
 namespace twinwarp {
@@ -275,11 +276,13 @@ bool ControlNode::is_election_due() const {
       voter_.get_leader().value_or(voters.get_node(count - 1));
   if (voter_.get_leader() == self) return true;
   // The leader's successors stand one after another.
-  const NodeIndex rank =
-      (voters.get_rank(self) + count - voters.get_rank(leader) - 1) % count;
-  return voter_.get_leader_silence() >=
-         context_.get_coordinator_timeout() +
-             rank * context_.get_heartbeat_interval() / 3;
+  const Duration excess_silence =
+      voter_.get_leader_silence() - context_.get_coordinator_timeout();
+  return excess_silence >= 0 &&
+         excess_silence >=
+             get_successor_rank(state_.view.configuration, voters, leader,
+                                self) *
+                 context_.get_heartbeat_interval() / 3;
 }
 
 }  // namespace twinwarp
