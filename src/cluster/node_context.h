@@ -34,13 +34,16 @@ struct NodeContext {
   Duration get_silence_timeout() const { return get_failure_timeout() / 2; }
   // The same for a primary that a wave waits for.
   Duration get_takeover_timeout() const {
-    const Duration setting = get_settings().failure_timeout();
-    const Duration timeout = backoff.get_takeover_timeout(setting / 6);
-    return timeout < setting / 2 ? timeout : get_silence_timeout();
+    return std::min(
+        backoff.get_takeover_timeout(get_settings().failure_timeout()),
+        get_silence_timeout());
   }
   // The same for the coordinator, whose successor restarts all primaries.
   Duration get_coordinator_timeout() const {
-    return std::min(get_silence_timeout(), 2 * get_takeover_timeout());
+    const Duration silence_timeout = get_silence_timeout();
+    return std::clamp(2 * get_takeover_timeout(),
+                      silence_timeout - get_settings().failure_timeout() / 6,
+                      silence_timeout);
   }
   // The silence after which a node loses its replicas.
   Duration get_eviction_timeout() const {

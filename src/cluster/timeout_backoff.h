@@ -21,21 +21,19 @@ class TimeoutBackoff {
         setting,
         std::min(setting / kMaxUnscaledMemberCount, kMaxTimeoutPerMember) *
             member_count_);
-    const Duration busy_timeout = std::max(
-        {backlog_ / 2, minimum * (1 + failed_epoch_count_),
-         kRecoveryFactor * get_recovery_duration(),
-         kTaskFactor * std::max(get_task_duration(), cluster_task_duration_)});
-    return std::max({minimum, std::min(busy_timeout, kMaxFactor * minimum),
-                     is_engine_starting() ? engine_start_timeout_ : 0});
+    return std::max({std::min(get_busy_timeout(minimum), kMaxFactor * minimum),
+                     get_engine_start_timeout()});
   }
 
-  // The silence after which a takeover costs less than waiting, but at least
-  // `minimum`. Returns kMaxTime while no member is demoted: a node that answers
-  // late is then more likely busy than stalled. See journal/takeover.md.
-  Duration get_takeover_timeout(Duration minimum) const {
-    if (!has_demoted_member_) return kMaxTime;
-    return std::max(get_timeout(2 * minimum) / 2,
-                    kTakeoverFactor * median_recovery_duration_);
+  // The silence after which a takeover costs less than waiting. It is shortest
+  // while a member is demoted: before that, a node that answers late is more
+  // likely busy than stalled. It causes no reports, so the number of members
+  // affects it only through the recoveries. See journal/takeover.md.
+  Duration get_takeover_timeout(Duration setting) const {
+    const Duration minimum = has_demoted_member_ ? setting / 3 : setting;
+    return std::max({get_busy_timeout(minimum) / 2,
+                     get_engine_start_timeout() / 2,
+                     kTakeoverFactor * median_recovery_duration_});
   }
   // See Member.is_demoted.
   void set_demoted_member(bool has_member) { has_demoted_member_ = has_member; }
@@ -117,12 +115,22 @@ class TimeoutBackoff {
   static constexpr int kRecoveryFactor = 4;
   static constexpr Duration kRecoveryWindow = 30 * kSecond;
   // With the election and the new grants, an epoch takes about twice as long as
-  // its recovery, and it delays the other nodes' answers.
-  static constexpr int kTakeoverFactor = 3;
+  // its recovery.
+  static constexpr int kTakeoverFactor = 2;
   // About twice the longest such task; see journal/failover.md.
   static constexpr Duration kEngineStartTimeoutPerObject = 10 * kMicrosecond;
   static constexpr int kStartingCommitCount = 2;
 
+  // At least `minimum`, and without an upper limit.
+  Duration get_busy_timeout(Duration minimum) const {
+    return std::max(
+        {backlog_ / 2, minimum * (1 + failed_epoch_count_),
+         kRecoveryFactor * get_recovery_duration(),
+         kTaskFactor * std::max(get_task_duration(), cluster_task_duration_)});
+  }
+  Duration get_engine_start_timeout() const {
+    return is_engine_starting() ? engine_start_timeout_ : 0;
+  }
   // The shorter of the last two, if both are recent. One alone may have been
   // slow because of its fault.
   Duration get_recovery_duration() const {

@@ -87,9 +87,9 @@ TEST(TimeoutBackoffTest, TimeoutFollowsTheLongestRecentTask) {
   EXPECT_EQ(backoff.get_timeout(kSetting), 900 * kMillisecond);
 }
 
-TEST(TimeoutBackoffTest, ATakeoverNeedsADemotedMemberAndFastRecoveries) {
-  constexpr Duration kMinimum = 50 * kMillisecond;
+TEST(TimeoutBackoffTest, AShortTakeoverNeedsADemotedMemberAndFastRecoveries) {
   TimeoutBackoff backoff;
+  backoff.set_cluster_size(0, 1000);
   Time now = 0;
   const auto run_epochs = [&](int count, Duration recovery_duration) {
     for (; count > 0; --count) {
@@ -99,12 +99,15 @@ TEST(TimeoutBackoffTest, ATakeoverNeedsADemotedMemberAndFastRecoveries) {
     }
   };
   run_epochs(2, 10 * kMillisecond);
-  EXPECT_EQ(backoff.get_takeover_timeout(kMinimum), kMaxTime);
+  EXPECT_EQ(backoff.get_takeover_timeout(kSetting), kSetting / 2);
   backoff.set_demoted_member(true);
-  EXPECT_EQ(backoff.get_takeover_timeout(kMinimum), kMinimum);
+  EXPECT_EQ(backoff.get_takeover_timeout(kSetting), kSetting / 6);
   run_epochs(3, 45 * kMillisecond);
   run_epochs(2, kMillisecond);
-  EXPECT_EQ(backoff.get_takeover_timeout(kMinimum), 135 * kMillisecond);
+  EXPECT_EQ(backoff.get_takeover_timeout(kSetting), 90 * kMillisecond);
+  backoff.start_epoch(now, /*backlog=*/kMinute);
+  EXPECT_GE(backoff.get_takeover_timeout(kSetting),
+            backoff.get_timeout(kSetting));
 }
 
 }  // namespace

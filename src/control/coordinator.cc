@@ -127,14 +127,20 @@ bool Coordinator::awaits_support(Time now) {
 void Coordinator::suspect_awaited_primaries() {
   if (!reports_) return;
   const Duration timeout = context_.get_takeover_timeout();
+  const Time now = context_.get_running_time();
   const Duration age = machine_.get_phase() == Phase::kRecovering
-                           ? machine_.get_phase_age(context_.get_running_time())
+                           ? machine_.get_phase_age(now)
                            : (driver_ ? driver_->get_wave_age() : 0);
+  // Most stalls end before commit has used up their primary's grant.
+  const Duration delay =
+      state_.commit_delay.measure_delay(proposer_.get_commit_time(), now);
   std::vector<NodeIndex> nodes;
-  if (timeout < context_.get_silence_timeout() && age >= timeout / 2)
+  if (timeout < context_.get_silence_timeout() &&
+      std::min(age, delay) >= timeout / 2) {
     nodes = reports_->list_awaited_primaries();
+  }
   if (nodes.size() > kMaxProbedPrimaryCount) nodes.clear();
-  membership_.set_awaited_primaries(std::move(nodes), age);
+  membership_.set_awaited_primaries(std::move(nodes), age, delay >= timeout);
 }
 
 bool Coordinator::has_urgent_step() const {

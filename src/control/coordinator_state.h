@@ -10,6 +10,7 @@
 #include "cluster/node_context.h"
 #include "commit/lateness_pacer.h"
 #include "control/catch_up_meter.h"
+#include "control/commit_delay_meter.h"
 #include "control/coordinator_machine.h"
 #include "membership/membership.h"
 #include "placement/load_balancer.h"
@@ -59,6 +60,7 @@ struct CoordinatorState {
   // See CommitDriver.
   Time reopen_end_time = kInfinitePast;
   LatenessPacer pacer;
+  CommitDelayMeter commit_delay;
   // The running time of the last change of the settings or the plant.
   Time change_time = kInfinitePast;
   // The running time of the last activation that may have followed an eviction.

@@ -293,10 +293,11 @@ void Membership::relieve_node(NodeIndex node) {
 }
 
 void Membership::set_awaited_primaries(std::vector<NodeIndex> nodes,
-                                       Duration duration) {
+                                       Duration duration,
+                                       bool is_commit_delayed) {
+  for (const NodeIndex index : nodes) detector_.suspect_node(index, duration);
+  if (!is_commit_delayed) nodes.clear();
   awaited_primaries_ = std::move(nodes);
-  for (const NodeIndex index : awaited_primaries_)
-    detector_.suspect_node(index, duration);
 }
 
 std::set<NodeIndex> Membership::list_reported_suspects() const {

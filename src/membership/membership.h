@@ -28,8 +28,9 @@ class Membership {
   // Only the coordinator calls these two. The first is cheap.
   void probe_suspects() { detector_.probe_suspects(); }
   // The sorted `nodes` have left a directive unanswered for `duration`. The
-  // takeover timeout applies to them.
-  void set_awaited_primaries(std::vector<NodeIndex> nodes, Duration duration);
+  // takeover timeout applies to them if `is_commit_delayed`.
+  void set_awaited_primaries(std::vector<NodeIndex> nodes, Duration duration,
+                             bool is_commit_delayed);
   // Also probes the nodes that may join. `is_blocked`: no epoch can start
   // without more nodes.
   void send_probes(bool is_blocked);
