@@ -31,11 +31,25 @@ std::set<NodeIndex> get_replica_set(const pb::Configuration& configuration,
 }
 
 TEST(PlacementTest, BalancesPrimariesAndReplicas) {
-  const pb::Configuration configuration = create_configuration(80);
-  for (NodeIndex node = 0; node < 80; ++node) {
-    EXPECT_THAT(list_primary_lps(configuration, node), SizeIs(5));
-    EXPECT_THAT(list_replica_lps(configuration, node), SizeIs(15));
+  const pb::Configuration configuration = create_configuration(50);
+  for (NodeIndex node = 0; node < 50; ++node) {
+    EXPECT_THAT(list_primary_lps(configuration, node), SizeIs(8));
+    EXPECT_THAT(list_replica_lps(configuration, node), SizeIs(24));
   }
+}
+
+TEST(PlacementTest, OnlyTheLpsOfTheControlNodesLeaveTheirHomesFrom64Nodes) {
+  EXPECT_THAT(list_primary_lps(create_configuration(63), 0), SizeIs(7));
+  const pb::Configuration configuration = create_configuration(80);
+  for (LpIndex lp = 0; lp < kLpCount; ++lp) {
+    EXPECT_THAT(list_log_members(configuration, lp),
+                testing::AllOf(SizeIs(5), testing::Each(testing::Ge(5))));
+    if (lp >= 25) {
+      EXPECT_EQ(get_primary(configuration, lp), lp / 5);
+    }
+  }
+  for (NodeIndex node = 5; node < 80; ++node)
+    EXPECT_LE(list_replica_lps(configuration, node).size(), 25);
 }
 
 TEST(PlacementTest, TheNextTwoActiveNodesAreWitnesses) {
@@ -77,16 +91,16 @@ TEST(PlacementTest, ControlNodesHoldLpsIfTooFewOtherNodesAreActive) {
 }
 
 TEST(PlacementTest, FailureMovesOnlyItsLpsAndRejoinRestoresThem) {
-  const pb::Configuration healthy = create_configuration(80);
-  const pb::Configuration degraded = create_configuration(80, healthy, {0, 79});
+  const pb::Configuration healthy = create_configuration(50);
+  const pb::Configuration degraded = create_configuration(50, healthy, {0, 49});
   for (LpIndex lp = 0; lp < kLpCount; ++lp) {
     const std::set<NodeIndex> replicas = get_replica_set(degraded, lp);
     EXPECT_THAT(replicas, SizeIs(3));
-    EXPECT_FALSE(replicas.contains(0) || replicas.contains(79));
+    EXPECT_FALSE(replicas.contains(0) || replicas.contains(49));
     EXPECT_EQ(replicas == get_replica_set(healthy, lp),
-              !is_replica(healthy, lp, 0) && !is_replica(healthy, lp, 79));
+              !is_replica(healthy, lp, 0) && !is_replica(healthy, lp, 49));
   }
-  EXPECT_EQ(create_configuration(80, degraded).SerializeAsString(),
+  EXPECT_EQ(create_configuration(50, degraded).SerializeAsString(),
             healthy.SerializeAsString());
 }
 
@@ -101,8 +115,8 @@ TEST(PlacementTest, AddedNodeTakesItsShareAndNothingElseMoves) {
 }
 
 TEST(PlacementTest, RingNeighborsWrapAroundAndSkipEvictedNodes) {
-  EXPECT_THAT(list_ring_neighbors(create_configuration(80, {}, {2}), 1, 2),
-              testing::ElementsAre(3, 4, 79, 0));
+  EXPECT_THAT(list_ring_neighbors(create_configuration(50, {}, {2}), 1, 2),
+              testing::ElementsAre(3, 4, 49, 0));
 }
 
 }  // namespace

@@ -121,29 +121,29 @@ TEST(ZonesTest, SpreadsAndBalancesReplicas) {
     std::size_t zone_count;
   };
   for (const auto& [sizes, zone_count] :
-       {Case{{27, 27, 26}, 3}, Case{{20, 20, 20, 20}, 3}, Case{{40, 39, 1}, 2},
-        Case{{36, 36, 8}, 2}, Case{{50, 29, 1}, 2}}) {
+       {Case{{17, 17, 16}, 3}, Case{{13, 13, 12, 12}, 3}, Case{{25, 24, 1}, 2},
+        Case{{23, 22, 5}, 2}, Case{{31, 18, 1}, 2}}) {
     SCOPED_TRACE(create_layout(sizes));
     const pb::Configuration configuration = place_layout(create_layout(sizes));
     EXPECT_EQ(find_min_zone_count(configuration), zone_count);
-    EXPECT_LE(find_max_lp_count(configuration, list_replica_lps), 16);
-    EXPECT_LE(find_max_lp_count(configuration, list_primary_lps), 6);
+    EXPECT_LE(find_max_lp_count(configuration, list_replica_lps), 25);
+    EXPECT_LE(find_max_lp_count(configuration, list_primary_lps), 9);
   }
 }
 
 TEST(ZonesTest, SurvivorsShareALostZoneUntilItReturns) {
-  const std::string layout = create_layout({27, 27, 26});
+  const std::string layout = create_layout({17, 17, 16});
   const pb::Configuration healthy = place_layout(layout);
   std::set<NodeIndex> evicted = create_zone_map(healthy).at("b");
   pb::Configuration configuration = place_layout(layout, healthy, evicted);
   EXPECT_EQ(count_moved_replicas(healthy, configuration), 400);
-  EXPECT_LE(find_max_lp_count(configuration, list_replica_lps), 23);
-  EXPECT_LE(find_max_lp_count(configuration, list_primary_lps), 9);
+  EXPECT_LE(find_max_lp_count(configuration, list_replica_lps), 37);
+  EXPECT_LE(find_max_lp_count(configuration, list_primary_lps), 15);
   while (!evicted.empty()) {
     evicted.erase(evicted.begin());
     configuration = place_layout(layout, configuration, evicted);
     EXPECT_GE(find_min_zone_count(configuration), 2);
-    EXPECT_LE(find_max_lp_count(configuration, list_replica_lps), 30);
+    EXPECT_LE(find_max_lp_count(configuration, list_replica_lps), 48);
   }
   EXPECT_EQ(configuration.SerializeAsString(), healthy.SerializeAsString());
 }
@@ -193,16 +193,35 @@ TEST(ZonesTest, ALargeClusterKeepsTheLpsOfAHomeInFewLogs) {
 }
 
 TEST(ZonesTest, DrainOrJoinMovesFewReplicas) {
-  const std::string layout = create_layout({27, 27, 26});
+  const std::string layout = create_layout({17, 17, 16});
   const pb::Configuration before = place_layout(layout);
   for (const pb::Configuration& after :
        {place_layout(layout + "c", before),
         place_layout(layout, before, {}, {30})}) {
     EXPECT_EQ(find_min_zone_count(after), 3);
-    EXPECT_LE(find_max_lp_count(after, list_replica_lps), 16);
+    EXPECT_LE(find_max_lp_count(after, list_replica_lps), 25);
     // Twice the share of one node.
-    EXPECT_LE(count_moved_replicas(before, after), 30);
+    EXPECT_LE(count_moved_replicas(before, after), 48);
   }
+}
+
+TEST(ZonesTest, TheOtherNodesShareTheReplicasOfDedicatedControlNodes) {
+  const std::string layout = create_layout({27, 27, 26});
+  const pb::Configuration configuration = place_layout(layout);
+  for (const NodeIndex voter : configuration.voters()) {
+    EXPECT_THAT(list_replica_lps(configuration, voter), ElementsAre());
+    EXPECT_THAT(list_witness_lps(configuration, voter), ElementsAre());
+  }
+  EXPECT_EQ(find_min_zone_count(configuration), 3);
+  EXPECT_LE(find_max_lp_count(configuration, list_replica_lps), 17);
+  EXPECT_LE(find_max_lp_count(configuration, list_primary_lps), 8);
+  EXPECT_EQ(
+      count_moved_replicas(configuration, place_layout(layout, configuration)),
+      0);
+  const pb::Configuration degraded = place_layout(
+      layout, configuration, create_zone_map(configuration).at("b"));
+  EXPECT_EQ(find_min_zone_count(degraded), 2);
+  EXPECT_LE(find_max_lp_count(degraded, list_replica_lps), 24);
 }
 
 TEST(ZonesTest, AnyHistoryEndsInAStablePlacementOverTwoZones) {

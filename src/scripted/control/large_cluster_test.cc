@@ -48,6 +48,26 @@ TEST_F(LargeClusterTest, NoPrimaryOfOver400MembersGrants) {
   }
 }
 
+TEST_F(LargeClusterTest, TwoSuspectsDoNotMakeTheCoordinatorProbeTheirZone) {
+  ClusterOptions options{.node_count = 24};
+  for (NodeIndex node = 0; node < options.node_count; ++node)
+    options.zones.push_back(std::to_string(node % 3));
+  ScriptedCluster& cluster = start_cluster(options);
+  cluster.run_for(kSecond);
+  const std::uint64_t epoch = read_status(0).configuration().epoch();
+  int probe_count = 0;
+  cluster.get_network().observe_messages<pb::ProbeRequest>(
+      [&](const pb::ProbeRequest&) { ++probe_count; });
+
+  for (const NodeIndex node : {10, 19}) cluster.set_suspended(node, true);
+
+  ASSERT_TRUE(cluster.run_until(kSecond, [&] {
+    return cluster.get_service(0).get_configuration().epoch() > epoch;
+  }));
+  // The third is the coordinator's own.
+  EXPECT_EQ(probe_count, 3);
+}
+
 TEST_F(LargeClusterTest, ACloseBypassesAStalledRelay) {
   constexpr NodeIndex kLeaf = 20;
   ScriptedCluster& cluster = start_cluster({.node_count = 129});

@@ -77,6 +77,65 @@ TEST_F(TakeoverTest, OnlyTheStandbyRestarts) {
   EXPECT_EQ(count_readings(kObserver, 6), 1);
 }
 
+// Its last replies from the voters are too old for a handover when it resumes.
+TEST_F(TakeoverTest, ACoordinatorThatHasStalledContinuesTheOtherTerms) {
+  ScriptedCluster& cluster = get_cluster();
+  const std::uint64_t term = get_term(get_configuration(), 3);
+  for (int delay_ms = 30; delay_ms <= 60; delay_ms += 10) {
+    SCOPED_TRACE(delay_ms);
+    cluster.run_for(100 * kMillisecond);
+    const NodeIndex node = get_primary(get_configuration(), 6);
+    cluster.set_suspended(node, true);
+    cluster.run_for(delay_ms * kMillisecond);
+    cluster.set_suspended(0, true);
+    cluster.run_for(64 * kMillisecond);
+    cluster.set_suspended(0, false);
+    replace_primary(6);
+    EXPECT_EQ(get_configuration().coordinator(), 0);
+    EXPECT_EQ(get_term(get_configuration(), 3), term);
+  }
+}
+
+TEST_F(TakeoverTest, APrimaryStaysWhileItsStallDelaysNoCommit) {
+  ScriptedCluster& cluster = get_cluster();
+  const auto write_watermarks = [&](Duration duration) {
+    for (const Time end_time = cluster.get_time() + duration;
+         cluster.get_time() < end_time; cluster.run_for(5 * kMillisecond)) {
+      submit_batch(kObserver,
+                   {.source = "gateway",
+                    .watermark = cluster.get_time() - 200 * kMillisecond});
+    }
+  };
+  write_watermarks(6 * kSecond);
+  const std::uint64_t epoch = get_configuration().epoch();
+  // Node 6 grants this time, less the margin.
+  ASSERT_TRUE(write_batch(6, {.source = "other",
+                              .watermark = cluster.get_time(),
+                              .readings = {{cluster.get_time(), 6}}})
+                  .ok());
+  write_watermarks(10 * kMillisecond);
+  cluster.set_suspended(6, true);
+  write_watermarks(120 * kMillisecond);
+  cluster.set_suspended(6, false);
+  write_watermarks(50 * kMillisecond);
+  EXPECT_EQ(get_configuration().epoch(), epoch);
+}
+
+TEST_F(TakeoverTest, TheVoterThatStallsLeastSucceedsTheCoordinator) {
+  ScriptedCluster& cluster = get_cluster();
+  for (int count = 0; count < 20; ++count) {
+    for (const bool is_suspended : {true, false}) {
+      cluster.set_suspended(1, is_suspended);
+      cluster.run_for(30 * kMillisecond);
+    }
+  }
+  // An epoch publishes the stall times.
+  replace_primary(6);
+  cluster.stop_nodes({0});
+  ASSERT_TRUE(wait_for_commit(kObserver));
+  EXPECT_EQ(get_configuration().coordinator(), 2);
+}
+
 TEST_F(TakeoverTest, AnEvictionRestartsOnlyThePrimariesOfItsLogs) {
   get_cluster().stop_nodes({7});
   ASSERT_TRUE(get_cluster().run_until(
