@@ -59,7 +59,9 @@ void Proposer::tick() {
     has_failed_ = true;
   } else if (phase_ == Phase::kAccept) {
     for (const NodeIndex voter : context_.voters) {
-      if (context_.get_running_time() >= voters_[voter].next_send_time ||
+      // The interval shrinks together with the voters' timeouts.
+      if (context_.get_running_time() - voters_[voter].send_time >=
+              context_.get_heartbeat_interval() ||
           needs_accept(voters_[voter])) {
         send_accept(voter);
       }
@@ -292,8 +294,7 @@ void Proposer::send_accept(NodeIndex voter) {
   if (has_failed_) return;
   ++link.call_count;
   link.sent_round = round_;
-  link.next_send_time =
-      context_.get_running_time() + context_.get_heartbeat_interval();
+  link.send_time = context_.get_running_time();
   pb::AcceptRequest request;
   *request.mutable_value() = value_;
   *request.mutable_crash_vector() = crash_vector_;

@@ -95,7 +95,7 @@ class Proposer {
     // It was among the first to grant the last round.
     bool is_in_quorum = true;
     std::uint64_t sent_round = 0;
-    Time next_send_time = 0;
+    Time send_time = kInfinitePast;
   };
   struct Waiter {
     std::uint64_t round = 0;

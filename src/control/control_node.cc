@@ -279,10 +279,9 @@ bool ControlNode::is_election_due() const {
   const Duration excess_silence =
       voter_.get_leader_silence() - context_.get_coordinator_timeout();
   return excess_silence >= 0 &&
-         excess_silence >=
-             get_successor_rank(state_.view.configuration, voters, leader,
-                                self) *
-                 context_.get_heartbeat_interval() / 3;
+         excess_silence >= get_successor_rank(state_.view.configuration, voters,
+                                              leader, self) *
+                               context_.get_heartbeat_interval() / 3;
 }
 
 }  // namespace twinwarp

@@ -188,6 +188,20 @@ TEST_F(HoldFaultTest, AHoldExpiresDespiteFrequentChangesOfTheCoordinator) {
   }
 }
 
+// An epoch starts with long timeouts for the backlog. Its first wave shortens
+// them, because a source is the cause.
+TEST_F(HoldFaultTest, AnEpochBehindAHoldKeepsItsCoordinator) {
+  ScriptedCluster& cluster = start_cluster({.node_count = 8});
+  send_heartbeat();
+  cluster.set_suspended(7, true);
+  cluster.run_for(300 * kMillisecond);
+  cluster.set_suspended(7, false);
+  cluster.run_for(4 * kSecond);
+  cluster.stop_nodes({6});
+  cluster.run_for(kSecond);
+  EXPECT_EQ(read_status(2).configuration().coordinator(), 0);
+}
+
 TEST_F(HoldFaultTest, AnEpochRepeatsNoWatermarkFromBeforeTheHold) {
   for (const Duration lead : {kHour, 50 * kSecond}) {
     ScriptedCluster& cluster = start_cluster();
