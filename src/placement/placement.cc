@@ -24,13 +24,12 @@ constexpr std::uint32_t kMaxSharedHomeCount = 128;
 void erase_dedicated_nodes(const pb::Configuration& configuration,
                            LpIndex lp_count, std::uint32_t max_member_count,
                            std::vector<NodeIndex>& sorted_nodes) {
-  constexpr LpIndex kMinLpsPerMember = 16;
   const std::uint32_t member_count = configuration.members_size();
   const VoterSet voters(configuration);
   std::vector<NodeIndex> others;
   std::ranges::set_difference(sorted_nodes, voters, std::back_inserter(others));
   if (member_count >= kLargeClusterNodeCount &&
-      (lp_count >= kMinLpsPerMember * member_count ||
+      (has_large_shares(member_count, lp_count) ||
        member_count > max_member_count) &&
       others.size() >= voters.size()) {
     sorted_nodes = std::move(others);

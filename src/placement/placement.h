@@ -13,6 +13,12 @@ namespace twinwarp {
 // A cluster of this size can do without the LPs or what-ifs of a few nodes.
 inline constexpr std::uint32_t kLargeClusterNodeCount = 32;
 
+// Whether each member's share of the LPs takes much of a core.
+inline bool has_large_shares(std::uint32_t member_count, LpIndex lp_count) {
+  constexpr LpIndex kMinLpsPerMember = 16;
+  return lp_count >= kMinLpsPerMember * member_count;
+}
+
 // Returns null if `configuration` has no such member.
 const pb::Member* find_member(const pb::Configuration& configuration,
                               NodeIndex node);

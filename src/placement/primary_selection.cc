@@ -25,6 +25,18 @@ constexpr std::uint32_t kStallMarginMilliseconds = 200;
 // relieves it.
 constexpr std::uint32_t kMaxTargetCpuPercent = 30;
 
+// How much of a share of the LPs a substitute should lead. A large cluster has
+// many noisy nodes, and commit waits for each one whose LPs find no capacity.
+// But two shares of a large plant saturate a node. See journal/lag-tail.md.
+std::size_t get_target_share_percent(const pb::Configuration& configuration) {
+  if (std::cmp_less(configuration.members_size(), kLargeClusterNodeCount))
+    return 200;
+  return has_large_shares(configuration.members_size(),
+                          configuration.lps_size())
+             ? 150
+             : 300;
+}
+
 // A predicate for the members of a set that is not empty, without a search.
 class NodeMask {
  public:
@@ -294,14 +306,13 @@ bool select_primaries(const pb::Configuration& previous,
       orphans.push_back(lp);
     }
   }
-  // A large cluster has many noisy nodes, and commit waits for each one whose
-  // LPs find no capacity on its two partners. See journal/lag-tail.md.
-  const std::size_t max_share_count =
-      std::cmp_less(next.members_size(), kLargeClusterNodeCount) ? 2 : 3;
-  const auto limit = std::max<std::size_t>(
-      1, max_share_count * next.lps_size() / nodes.size());
+  const auto count_lps = [&](std::size_t share_percent) {
+    return std::max<std::size_t>(
+        1, share_percent * next.lps_size() / (100 * nodes.size()));
+  };
+  const std::size_t limit = count_lps(get_target_share_percent(next));
   for (const LpIndex lp : orphans) selector.assign_to_best_replica(lp, limit);
-  selector.limit_lp_counts(limit);
+  selector.limit_lp_counts(std::max(limit, count_lps(200)));
   if (is_previous_complete) selector.move_to_quiet_nodes(limit);
   return has_deferred_move;
 }

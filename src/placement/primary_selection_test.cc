@@ -90,6 +90,20 @@ TEST(PrimarySelectionTest, OnlyALargeClusterGivesAQuietNodeThreeShares) {
   }
 }
 
+TEST(PrimarySelectionTest, BothOtherReplicasGetPartOfALargeShare) {
+  pb::Configuration previous;
+  for (NodeIndex node = 0; node < 45; ++node)
+    previous.add_members()->set_index(node);
+  pb::Configuration next = previous;
+  place_lps({}, {}, 40 * 32, 3, previous);
+  place_lps(previous, {}, 40 * 32, 3, next);
+  next.mutable_members(20)->set_is_silent(true);
+  next.mutable_members(21)->set_is_demoted(true);
+  select_primaries(previous, true, next);
+  EXPECT_EQ(list_primary_lps(next, 21).size(), 48);
+  EXPECT_EQ(list_primary_lps(next, 22).size(), 48);
+}
+
 TEST(PrimarySelectionTest, AnLpReturnsAtHalfOfTheStallTimeThatMovedIt) {
   pb::Configuration previous;
   for (const auto& [stall_time, primary] :
