@@ -7,6 +7,7 @@ import itertools
 import json
 import random
 import shutil
+import sys
 import tempfile
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
@@ -27,6 +28,8 @@ _MAX_LEAD = SECOND
 _EXPORT_INTERVAL = 5 * SECOND
 _MAX_EXPORT_COUNT = 200
 _VERIFIED_INTERVAL_COUNT = 6
+# In progress at once. Nodes treat eight as a flood, and then answer fewer each second.
+_MAX_PLANT_QUERY_COUNT = 5
 # In seconds.
 _COMMAND_TIMEOUT = 1800
 _SCENARIO_TIMEOUT = 600
@@ -72,11 +75,15 @@ class Audit:
         self._client.get_json(f"/v1/summary?at={self._end_time}")
 
     def repeat_queries(self, paths: list[str]) -> None:
-        self._pool.run_requests(
+        send_queries = partial(
+            self._pool.run_requests,
             partial(RecordingClient, "audit", self._recorder, self._endpoints),
             lambda client, path: client.send_until_decided("GET", path).status,
-            list(dict.fromkeys(paths)),
         )
+        paths = list(dict.fromkeys(paths))
+        send_queries([x for x in paths if _is_object_query(x)])
+        plant_paths = [x for x in paths if not _is_object_query(x)]
+        send_queries(plant_paths, _MAX_PLANT_QUERY_COUNT)
 
     def read_first_states(self, objects: Iterable[str]) -> None:
         names = (quote(name, safe="") for name in sorted(objects))
@@ -181,7 +188,9 @@ class Audit:
         with ThreadPoolExecutor(part_count) as executor:
             intervals = (times[:-1], times[1:], itertools.cycle(active_nodes))
             reports = list(executor.map(verify_part, *intervals))
-        self._recorder.add_note("verify", merge_verify_reports(reports))
+        report = merge_verify_reports(reports)
+        print(f"verify: {report}", file=sys.stderr)
+        self._recorder.add_note("verify", report)
 
     def verify_intervals(self) -> None:
         generator = random.Random(self._end_time)
@@ -245,6 +254,10 @@ class Audit:
             through = min(after + length, end)
             self._unrecorded_client.select_next_node()
             yield from _fetch_readings(self._unrecorded_client, after, through, None)
+
+
+def _is_object_query(path: str) -> bool:
+    return path.startswith("/v1/objects/") or "object=" in path
 
 
 def _list_existing_nodes(endpoints: Endpoints) -> list[int]:

@@ -7,8 +7,6 @@ from typing import Callable, Sequence, TypeVar
 
 from harness.client import Client
 
-_MAX_THREAD_COUNT = 32
-
 Result = TypeVar("Result")
 
 
@@ -29,6 +27,7 @@ class RequestPool:
         create_client: Callable[[], Client],
         send_request: Callable[[Client, str], Result],
         arguments: Sequence[str],
+        max_thread_count: int = 32,
     ) -> list[Result]:
         """Returns the results in order. No request starts after one has raised."""
         first_index = self._request_count
@@ -51,5 +50,5 @@ class RequestPool:
             finally:
                 client.close_connections()
 
-        with ThreadPoolExecutor(min(len(self._nodes), _MAX_THREAD_COUNT)) as executor:
+        with ThreadPoolExecutor(min(len(self._nodes), max_thread_count)) as executor:
             return list(executor.map(run_request, range(len(arguments))))
