@@ -50,6 +50,8 @@ _FEED_STOP_LEAD = SECOND
 _STATUS_INTERVAL = 0.411
 _LOCAL_SETUP_TIME = 10
 _CLOSE_TIMEOUT = 90
+# Like gateways, each writes to a few LPs. The checker's other writers cover all nodes.
+_HOLDER_COUNT = 6
 _FEED_COUNTS = (*COUNTS, "resent")
 _STATUS_FIELDS = ("epoch", "coordinator", "confirmed", "commit_lag_seconds")
 
@@ -93,7 +95,7 @@ def sample_status(client: Client, samples: list[Any]) -> None:
             "inactive_count": sum(x["state"] != "active" for x in status["nodes"]),
             "holding_count": len(ages),
             "p50_p90_ages_s": [ages[len(ages) * x // 10][0] for x in (5, 9) if ages],
-            "oldest_sources": ages[-3:],
+            "oldest_sources": ages[-_HOLDER_COUNT - 1 :],
         }
     )
 
@@ -168,6 +170,7 @@ def record_run(deployment: Deployment, options: argparse.Namespace) -> list[Any]
     """Writes the report and the record, and returns the reports of a local feed."""
     endpoints, report_path = deployment.endpoints, deployment.directory / _REPORT_FILE
     with Workload(deployment, options.seed) as workload, ThreadPoolExecutor() as pool:
+        workload.holder_factories = workload.factory.split_hot_sensors(_HOLDER_COUNT)
         planners = Planners(endpoints, options.horizon, options.seed)
         options.start = options.start or get_time() // SECOND + _LOCAL_SETUP_TIME
         phases = create_phases(options)

@@ -92,6 +92,8 @@ class Workload:
         self.factory = ReadingFactory(sensors, self._fork_generator())
         if "bad-quality" in activities:
             self.factory.bad_quality_share = 0.1
+        # One for each holding writer. A caller may replace them before run_clients.
+        self.holder_factories = [self.factory] * _HOLDING_WRITER_COUNT
         self._objects = sorted({x["object"] for x in self.factory.hot_sensors})
         # No edit renames or removes these.
         self._cold_objects = {x["object"] for x in sensors} - set(self._objects)
@@ -258,7 +260,7 @@ class Workload:
             generator = self._fork_generator()
             return kind(client, self.factory, generator, workers.stop_event)
 
-        factories = [self.factory] * _HOLDING_WRITER_COUNT
+        factories = self.holder_factories
         if "gateways" in self._activities:
             factories = self.factory.split_by_lp()
         sources = [f"{HOLDING_PREFIX}{index}" for index in range(len(factories))]

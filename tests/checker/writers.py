@@ -43,6 +43,13 @@ class ReadingFactory:
             factories.append(factory)
         return factories
 
+    def split_hot_sensors(self, count: int) -> list["ReadingFactory"]:
+        """Like split_by_lp, but each result has only a share of the hot sensors."""
+        factories = [copy.copy(self) for _ in range(count)]
+        for index, factory in enumerate(factories):
+            factory._sensors = factory.hot_sensors = self.hot_sensors[index::count]
+        return factories
+
     def create_readings(
         self, generator: random.Random, count: int, after: int, through: int
     ) -> list[Reading]:
