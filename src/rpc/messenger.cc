@@ -144,6 +144,7 @@ void Messenger::handle_channel_failure(Channel channel) {
         return call.channel.depends_on(channel);
       },
       "is unreachable");
+  routes_.record_failure(channel);
   for (const auto& [peer, lane] : routes_.list_users(channel))
     notify_listeners(peer, lane);
 }

@@ -6,6 +6,12 @@
 #include <algorithm>
 
 namespace twinwarp {
+namespace {
+
+// A relay that fails less often leaves the cluster time to commit.
+constexpr Duration kRelayExclusionDuration = 30 * kSecond;
+
+}  // namespace
 
 Channel RouteSelector::get_channel(NodeIndex peer, Lane lane) const {
   const auto detour = detours_.find({peer, lane});
@@ -73,6 +79,20 @@ void RouteSelector::record_reply(Channel channel) {
   }
 }
 
+void RouteSelector::record_failure(Channel channel) {
+  // A relay reports the failure of its next hop, which may be the peer.
+  const std::optional<NodeIndex> relay = channel.route.is_relayed()
+                                             ? channel.route.second_relay
+                                             : channel.route.target;
+  if (!relay || channel.lane != Lane::kLive) return;
+  const Time now = tasks_.get_running_time();
+  for (auto& [key, detour] : detours_) {
+    if (key.first == relay || !detour.channel.depends_on(channel)) continue;
+    if (!has_failed_relay(detour.channel.route)) detour.next_return_time = now;
+    relay_exclusion_times_[*relay] = now + kRelayExclusionDuration;
+  }
+}
+
 void RouteSelector::adopt_detour(Channel channel, Lane lane) {
   const Key key(channel.route.target, lane);
   if (options_.node_count > 0 && channel != Channel{key.first, lane} &&
@@ -122,6 +142,8 @@ void RouteSelector::tick() {
     if (now < detour.next_return_time) continue;
     detour.next_return_time = now + options_.transfer_timeout;
     attempt_return(key);
+    if (key.second == Lane::kLive && has_failed_relay(detour.channel.route))
+      replace_relay(key, detour.search_count++);
   }
 }
 
@@ -253,6 +275,34 @@ void RouteSelector::attempt_return(Key key) {
                     });
   };
   host_.send_ping({key.first, key.second}, true, timeout, drain_detour);
+}
+
+bool RouteSelector::has_failed_relay(const PeerRoute& route) const {
+  const auto has_failed = [this](NodeIndex relay) {
+    const auto entry = relay_exclusion_times_.find(relay);
+    return entry != relay_exclusion_times_.end() &&
+           tasks_.get_running_time() < entry->second;
+  };
+  return route.is_relayed() &&
+         (has_failed(route.first_hop) ||
+          (route.second_relay && has_failed(*route.second_relay)));
+}
+
+void RouteSelector::replace_relay(Key key, std::uint64_t attempt) {
+  for (const PeerRoute route : list_detour_routes(key.first, attempt)) {
+    if (has_failed_relay(route)) continue;
+    const Channel channel{route, key.second};
+    host_.send_ping(
+        channel, true, options_.transfer_timeout,
+        [this, key, channel](bool has_reply) {
+          if (!has_reply ||
+              !has_failed_relay(get_channel(key.first, key.second).route)) {
+            return;
+          }
+          host_.announce_detour(channel, key.second);
+          switch_channel(key, channel);
+        });
+  }
 }
 
 }  // namespace twinwarp

@@ -64,6 +64,9 @@ class RouteSelector {
 
   void record_call(NodeIndex peer, Lane lane);
   void record_reply(Channel channel);
+  // Messages on `channel` may have been lost. A detour leaves a relay that has
+  // failed, even if it answers again: it may be in a crash loop.
+  void record_failure(Channel channel);
   // Discards the unanswered calls and the search for the live lane of `peer`.
   void forget_silence(NodeIndex peer) { silences_.erase({peer, Lane::kLive}); }
   // The peer has announced `channel` as its detour for `lane`.
@@ -88,6 +91,8 @@ class RouteSelector {
     std::uint64_t use_count = 0;
     // The direct channel has answered its last ping.
     bool is_link_repaired = false;
+    // The searches for a route without a failed relay.
+    std::uint64_t search_count = 0;
   };
 
   bool is_called(const Silence& silence) const;
@@ -98,6 +103,8 @@ class RouteSelector {
   void record_alternative(Key key, Channel channel);
   void switch_channel(Key key, Channel channel);
   void attempt_return(Key key);
+  bool has_failed_relay(const PeerRoute& route) const;
+  void replace_relay(Key key, std::uint64_t attempt);
 
   TaskQueue& tasks_;
   const Host host_;
@@ -107,6 +114,8 @@ class RouteSelector {
   // The peers whose live lane is searched, at the last tick.
   std::size_t search_count_ = 0;
   std::map<Key, Detour> detours_;
+  // By relay: the running time until which no detour moves to it.
+  std::map<NodeIndex, Time> relay_exclusion_times_;
 };
 
 }  // namespace twinwarp

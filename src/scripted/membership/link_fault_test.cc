@@ -1,3 +1,4 @@
+#include "cluster/control.pb.h"
 #include "scripted/cluster_fixture.h"
 
 namespace twinwarp::scripted {
@@ -128,6 +129,37 @@ TEST_F(LinkFaultTest, CommandsAreRelayedToTheCoordinator) {
   });
   ASSERT_TRUE(status.ok()) << status;
   EXPECT_THAT(read_status(6).drained_nodes(), ElementsAre(6));
+}
+
+TEST_F(LinkFaultTest, ADetourLeavesARelayInACrashLoop) {
+  ScriptedCluster& cluster = start_cluster();
+  // Node 1 is the only relay between node 3 and the coordinator at first.
+  cluster.get_network().cut_links(3, {0, 2, 4});
+  cluster.run_for(3 * kSecond);
+  cluster.get_network().heal_links();
+  for (const Lane lane : {Lane::kLive, Lane::kBulk})
+    cluster.get_network().cut_lane(3, 0, lane);
+  const auto run_crash_loop = [&](int restart_count) {
+    for (int count = 0; count < restart_count; ++count) {
+      cluster.stop_nodes({1});
+      cluster.run_for(50 * kMillisecond);
+      cluster.start_nodes({1});
+      cluster.run_for(150 * kMillisecond);
+    }
+  };
+  run_crash_loop(1);
+  int report_count = 0;
+  cluster.get_network().observe_messages<pb::FailureReport>(
+      [&](const pb::FailureReport& report) {
+        report_count += std::ranges::any_of(
+            report.suspects(), [](NodeIndex node) { return node != 1; });
+      });
+  run_crash_loop(10);
+  report_count = 0;
+  const Time start_time = cluster.get_time();
+  run_crash_loop(25);
+  EXPECT_EQ(report_count, 0);
+  EXPECT_GT(cluster.get_service(0).get_statistics().commit_point, start_time);
 }
 
 TEST_F(LinkFaultTest, ANewCoordinatorKnowsTheBrokenLinks) {
