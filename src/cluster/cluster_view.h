@@ -9,6 +9,7 @@
 #include <utility>
 #include <vector>
 
+#include "absl/status/status.h"
 #include "base/time.h"
 #include "cluster/control.pb.h"
 #include "cluster/settings.h"
@@ -133,6 +134,8 @@ struct ClusterView {
   Time reconnection_time = kInfinitePast;
   // This node takes part in an activated epoch, and its peers respond.
   bool is_connected = false;
+  // See QuorumMonitor::check_quorum.
+  absl::Status quorum_status;
 };
 
 }  // namespace twinwarp

@@ -38,6 +38,7 @@ void ReadingRouter::submit_readings(IngestBatch batch, RetrySchedule retries,
       Submission{.batch = std::move(batch),
                  .done = std::move(done),
                  .retries = retries,
+                 .start_time = context_.get_running_time(),
                  .arrival = arrival,
                  .result = {std::vector<Admission>(reading_count)},
                  .undecided_count = reading_count,
@@ -87,6 +88,7 @@ void ReadingRouter::report_refusal(const std::string& source) {
 
 void ReadingRouter::start_submission(
     const std::shared_ptr<Submission>& submission) {
+  if (!submission->done) return;
   const auto start_routing =
       [this, submission](const absl::StatusOr<std::uint64_t>& source_version) {
         const absl::Status& status = source_version.status();
@@ -165,7 +167,34 @@ void ReadingRouter::resend_parts(
   }
 }
 
+// The quorum may just have returned, so a request gets one heartbeat.
+bool ReadingRouter::refuse_without_quorum(Submission& submission) {
+  if (view_.quorum_status.ok() ||
+      context_.get_running_time() - submission.start_time <
+          context_.get_heartbeat_interval()) {
+    return false;
+  }
+  fail_submission(submission, view_.quorum_status);
+  return true;
+}
+
+void ReadingRouter::refuse_pending_submissions() {
+  // The callbacks may submit more.
+  std::vector<std::shared_ptr<Submission>> submissions;
+  for (const auto& [time, entry] : wait_reports_) {
+    if (auto submission = entry.lock())
+      submissions.push_back(std::move(submission));
+  }
+  for (const auto& [id, part] : sent_parts_)
+    submissions.push_back(part.submission);
+  for (const auto& submission : submissions) refuse_without_quorum(*submission);
+  std::erase_if(sent_parts_, [](const auto& entry) {
+    return !entry.second.submission->done;
+  });
+}
+
 void ReadingRouter::tick() {
+  if (!view_.quorum_status.ok()) refuse_pending_submissions();
   const Time now = context_.get_running_time();
   while (!wait_reports_.empty() && wait_reports_.front().first <= now) {
     const auto submission = wait_reports_.front().second.lock();
@@ -292,6 +321,7 @@ void ReadingRouter::handle_reply(Part part,
 
 void ReadingRouter::finish_submission(
     const std::shared_ptr<Submission>& submission) {
+  if (!submission->done) return;
   const IngestBatch& batch = submission->batch;
   // Until its first epoch, this node may know less than it reported before a
   // restart. And a source that is answered by a node that is cut off would not
@@ -397,6 +427,7 @@ bool ReadingRouter::can_deliver_watermark(const std::string& source) const {
 void ReadingRouter::schedule_retry(
     const std::shared_ptr<Submission>& submission,
     const std::string& failure_reason, TaskQueue::Task retry) {
+  if (refuse_without_quorum(*submission)) return;
   const auto delay =
       submission->retries.take_next_delay(context_.get_running_time());
   if (!delay) {

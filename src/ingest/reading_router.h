@@ -55,6 +55,8 @@ class ReadingRouter {
     // Empty once it has been called.
     Callback<IngestResult> done;
     RetrySchedule retries;
+    // A running time.
+    Time start_time = 0;
     RequestArrival arrival;
     IngestResult result;
     std::size_t undecided_count = 0;
@@ -88,6 +90,10 @@ class ReadingRouter {
   void handle_reply(Part part, const absl::StatusOr<pb::AdmitReply>& reply);
   void finish_submission(const std::shared_ptr<Submission>& submission);
   void fail_submission(Submission& submission, absl::Status error);
+  // Returns whether `submission` has failed because this node has no quorum.
+  bool refuse_without_quorum(Submission& submission);
+  // The same for all but those that await a retry, which checks it itself.
+  void refuse_pending_submissions();
   // Tells the coordinator that the source waits for `wait_duration`, and
   // advances its watermark over the readings that are decided.
   void report_waiting(const Submission& submission, Duration wait_duration);

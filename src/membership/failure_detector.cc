@@ -93,7 +93,7 @@ bool FailureDetector::is_silent(NodeIndex node, Duration duration) const {
 
 void FailureDetector::probe_suspects() {
   for (auto& [node, suspicion] : suspicions_) {
-    send_probe(node, false);
+    send_probe(node);
     if (suspicion.first_probe_time || !probes_[node].is_pending) continue;
     const Time now = context_.tasks.get_observed_time();
     suspicion.first_probe_time = now;
@@ -103,7 +103,7 @@ void FailureDetector::probe_suspects() {
   }
 }
 
-void FailureDetector::send_probe(NodeIndex node, bool is_evicted) {
+void FailureDetector::send_probe(NodeIndex node, std::uint64_t eviction_epoch) {
   if (context_.get_running_time() < probes_[node].next_time ||
       std::exchange(probes_[node].is_pending, true)) {
     return;
@@ -112,7 +112,7 @@ void FailureDetector::send_probe(NodeIndex node, bool is_evicted) {
   const Duration backlog =
       static_cast<Duration>(suspicions_.size()) * kProbeDuration;
   pb::ProbeRequest request;
-  request.set_is_evicted(is_evicted);
+  request.set_eviction_epoch(eviction_epoch);
   request.set_revision_id(get_newest_revision_id(context_.genesis));
   request.mutable_padding()->resize(kJumboFrameBytes);
   context_.messenger.call_peer<pb::ProbeReply>(

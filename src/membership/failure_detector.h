@@ -47,8 +47,9 @@ class FailureDetector {
   std::set<NodeIndex> list_suspects() const;
 
   void probe_suspects();
-  // Has no effect if a probe is pending or has just ended.
-  void send_probe(NodeIndex node, bool is_evicted);
+  // Has no effect if a probe is pending or has just ended. See ProbeRequest for
+  // `eviction_epoch`.
+  void send_probe(NodeIndex node, std::uint64_t eviction_epoch = 0);
   void allow_probe(NodeIndex node) { probes_[node].next_time = kInfinitePast; }
   void set_task_duration(NodeIndex node, Duration duration) {
     probes_[node].task_duration = duration;

@@ -95,7 +95,7 @@ void Membership::start_health_check(const pb::Configuration& activated) {
   }
   check_start_time_ = context_.get_running_time();
   // Like every node, this one must have loaded the newest revision.
-  detector_.send_probe(context_.get_index(), false);
+  detector_.send_probe(context_.get_index());
   send_probes(false);
 }
 
@@ -104,6 +104,8 @@ void Membership::send_probes(bool is_blocked) {
   std::erase_if(disconnections_, [this](const auto& entry) {
     return !is_recent(entry.second.report_time);
   });
+  const std::uint64_t epoch =
+      own_epochs_.empty() ? adopted_epoch_.value_or(0) : *own_epochs_.rbegin();
   for (const auto& [index, node] : nodes_) {
     // A whole zone may wait for the next epoch.
     if (const FailureDetector::Probe& probe = detector_.get_probe(index);
@@ -115,7 +117,42 @@ void Membership::send_probes(bool is_blocked) {
     }
     // A node that does not know of its eviction would not ask to join.
     if (is_joining(node) || (is_blocked && node.is_evicted))
-      detector_.send_probe(index, node.is_evicted);
+      detector_.send_probe(index, node.is_evicted ? epoch : 0);
+  }
+  update_zone_returns();
+}
+
+// The first node of a zone that can join would start an epoch in which most
+// primaries restart, and so would each later group.
+void Membership::update_zone_returns() {
+  struct Counts {
+    std::size_t ready_count = 0;
+    std::size_t absent_count = 0;
+  };
+  const Time now = context_.get_running_time();
+  std::map<std::string, Counts> zones;
+  for (const auto& [index, node] : nodes_) {
+    if (!node.is_evicted || node.member.zone().empty()) continue;
+    Counts& counts = zones[node.member.zone()];
+    ++(can_join(index, true) && now >= node.eviction.end_time
+           ? counts.ready_count
+           : counts.absent_count);
+  }
+  const auto previous_returns = std::exchange(zone_returns_, {});
+  for (const auto& [zone, counts] : zones) {
+    if (counts.ready_count == 0 || counts.absent_count == 0 ||
+        counts.ready_count + counts.absent_count <= kMaxFaultCount) {
+      continue;
+    }
+    // A stale connection hides a node for at most this timeout. Only a new
+    // minimum prolongs the wait, so that a crash loop does not.
+    const auto previous = previous_returns.find(zone);
+    zone_returns_[zone] =
+        previous != previous_returns.end() &&
+                previous->second.absent_count <= counts.absent_count
+            ? previous->second
+            : ZoneReturn{counts.absent_count,
+                         now + context_.get_silent_link_timeout()};
   }
 }
 
@@ -428,6 +465,7 @@ void Membership::adopt_configuration(const pb::Configuration& configuration) {
   adopted_epoch_ = configuration.epoch();
   accusation_times_.clear();
   own_epochs_.clear();
+  zone_returns_.clear();
   for (auto& [index, node] : nodes_) {
     node.is_evicted = index >= context_.genesis.node_count();
     node.absent_since = context_.get_running_time();
@@ -481,7 +519,14 @@ bool Membership::can_join(NodeIndex index, bool ignores_quarantine) const {
   return probe.reply_time > node.absent_since &&
          probe.revision_id == get_newest_revision_id(context_.genesis) &&
          (ignores_quarantine ||
-          context_.get_running_time() >= node.eviction.end_time);
+          context_.get_running_time() >= get_earliest_join_time(node));
+}
+
+Time Membership::get_earliest_join_time(const Node& node) const {
+  const auto zone = zone_returns_.find(node.member.zone());
+  return std::max(node.eviction.end_time, zone == zone_returns_.end()
+                                              ? kInfinitePast
+                                              : zone->second.join_time);
 }
 
 bool Membership::is_cold_start() const {

@@ -4,6 +4,7 @@
 #include <map>
 #include <optional>
 #include <set>
+#include <string>
 #include <utility>
 #include <vector>
 
@@ -113,6 +114,12 @@ class Membership {
     Time start_time = 0;
     Time report_time = kInfinitePast;
   };
+  // Of a zone of which some evicted nodes can join, and others cannot yet.
+  struct ZoneReturn {
+    // The lowest so far.
+    std::size_t absent_count = 0;
+    Time join_time = 0;
+  };
 
   void record_failure_report(NodeIndex sender, const pb::FailureReport& report);
   void record_join(const pb::Member& member);
@@ -121,6 +128,8 @@ class Membership {
   bool is_recent(Time time) const;
   bool is_joining(const Node& node) const;
   bool can_join(NodeIndex index, bool ignores_quarantine) const;
+  Time get_earliest_join_time(const Node& node) const;
+  void update_zone_returns();
   bool is_member(NodeIndex index) const;
   bool is_cold_start() const;
   // How long a health check may wait for absent nodes after the last arrival.
@@ -154,6 +163,8 @@ class Membership {
   Time own_demotion_time_ = kInfinitePast;
   // By reporter and peer.
   std::map<std::pair<NodeIndex, NodeIndex>, Disconnection> disconnections_;
+  // By the zone's name.
+  std::map<std::string, ZoneReturn> zone_returns_;
   std::uint64_t suspected_epoch_ = 0;
   std::uint64_t eviction_count_ = 0;
 };

@@ -1,5 +1,7 @@
 #include "membership/peer_connector.h"
 
+#include <algorithm>
+
 #include "cluster/control.pb.h"
 #include "placement/placement.h"
 
@@ -23,6 +25,53 @@ PeerConnector::PeerConnector(const NodeContext& context) : context_(context) {
           open_links_.erase({peer, lane});
         },
         lane);
+  }
+}
+
+void PeerConnector::update_peers(const pb::Configuration& next) {
+  const std::vector<NodeIndex> previous = std::exchange(peers_, {});
+  for (const pb::Member& member : next.members()) {
+    const NodeIndex peer = member.index();
+    if (peer == context_.get_index()) continue;
+    const bool was_participant = std::ranges::binary_search(previous, peer);
+    if (member.state() == pb::Member::EVICTED) {
+      if (was_participant) close_links(peer);
+      continue;
+    }
+    peers_.push_back(peer);
+    if (!was_participant && !previous.empty()) forget_routes(peer);
+  }
+  dedicated_voters_ = {context_.voters.begin(), context_.voters.end()};
+  for (const pb::LpPlacement& placement : next.lps()) {
+    for (const NodeIndex node : placement.replicas())
+      dedicated_voters_.erase(node);
+  }
+}
+
+void PeerConnector::close_all_links() {
+  for (const NodeIndex peer : std::exchange(peers_, {})) close_links(peer);
+}
+
+void PeerConnector::close_links(NodeIndex peer) {
+  std::erase_if(queued_links_,
+                [peer](const Link& link) { return link.first == peer; });
+  // All nodes would repeat their handshakes with such a voter, and their calls
+  // renew the only lane that it needs.
+  if (!dedicated_voters_.contains(peer) &&
+      !dedicated_voters_.contains(context_.get_index())) {
+    context_.messenger.reset_link(peer);
+  }
+  forget_routes(peer);
+}
+
+// A search that was running when a cut healed may have found a needless detour.
+void PeerConnector::forget_routes(NodeIndex peer) {
+  RouteSelector& routes = context_.messenger.get_routes();
+  routes.forget_silence(peer);
+  // An evicted node is called on these links, so their detours are current.
+  if (!context_.voters.contains_node(peer) &&
+      !context_.voters.contains_node(context_.get_index())) {
+    routes.forget_detours(peer);
   }
 }
 

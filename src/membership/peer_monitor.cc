@@ -51,26 +51,6 @@ void PeerMonitor::suspect_peer(NodeIndex peer) {
   }
 }
 
-void PeerMonitor::replace_connections() {
-  const bool has_silent_peer = std::ranges::any_of(
-      watches_, [](const auto& entry) { return entry.second.is_reported; });
-  if ((suspects_.empty() && !has_silent_peer) ||
-      std::exchange(has_replaced_connections_, true)) {
-    return;
-  }
-  for (const pb::Member& member : configuration_.members()) {
-    const NodeIndex peer = member.index();
-    context_.messenger.get_routes().forget_silence(peer);
-    // The requests to join have renewed the only lane that such a voter needs.
-    // A whole zone would repeat its handshakes just as the epoch starts.
-    const bool is_dedicated_voter =
-        context_.voters.contains_node(peer) &&
-        list_replica_lps(configuration_, peer).empty();
-    if (peer != context_.get_index() && !is_dedicated_voter)
-      context_.messenger.reset_link(peer);
-  }
-}
-
 void PeerMonitor::tick(bool is_disk_full, bool is_slow) {
   const Time now = context_.get_running_time();
   pb::FailureReport report;
@@ -102,16 +82,7 @@ void PeerMonitor::tick(bool is_disk_full, bool is_slow) {
   next_report_time_ =
       now + std::max(context_.get_silence_timeout() / 3,
                      configuration_.members_size() * kReportIntervalPerNode);
-  send_report(report);
-}
-
-// A call, not a message, so that a cut link is noticed and relayed.
-void PeerMonitor::send_report(const pb::FailureReport& report) {
-  for (const NodeIndex voter : context_.voters) {
-    context_.messenger.call_peer<pb::Empty>(
-        voter, Lane::kLive, report, context_.get_failure_timeout(),
-        [](const absl::StatusOr<pb::Empty>&) {});
-  }
+  quorum_.call_voters(report);
 }
 
 bool PeerMonitor::is_connected() const {

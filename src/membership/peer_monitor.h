@@ -8,6 +8,7 @@
 #include "base/lifetime.h"
 #include "cluster/control.pb.h"
 #include "cluster/node_context.h"
+#include "membership/quorum_monitor.h"
 
 namespace twinwarp {
 
@@ -17,9 +18,9 @@ namespace twinwarp {
 class PeerMonitor {
  public:
   // `configuration` must outlive the monitor.
-  PeerMonitor(const NodeContext& context,
+  PeerMonitor(const NodeContext& context, QuorumMonitor& quorum,
               const pb::Configuration& configuration)
-      : context_(context), configuration_(configuration) {}
+      : context_(context), quorum_(quorum), configuration_(configuration) {}
 
   // Must precede the first message to `peer` whose loss would stall the epoch.
   void watch_peer(NodeIndex peer);
@@ -36,10 +37,6 @@ class PeerMonitor {
   // A message of `peer` or for it may be lost, which ends the epoch. Has no
   // effect on a peer that is not watched.
   void suspect_peer(NodeIndex peer);
-  // For an evicted node that is reachable again. If it was cut off, TCP's
-  // backoff would keep its other connections silent and stall the epoch that it
-  // joins.
-  void replace_connections();
 
   // `is_slow`: this node's disk has stalled, or it is starved of CPU time.
   void tick(bool is_disk_full, bool is_slow);
@@ -66,16 +63,15 @@ class PeerMonitor {
 
   // Returns the silence of `peer`, if a ping is overdue.
   std::optional<Duration> check_peer(NodeIndex peer, Watch& watch);
-  void send_report(const pb::FailureReport& report);
   void send_ping(NodeIndex peer);
   void handle_ping_reply(NodeIndex peer, const pb::PingReply& reply);
 
   const NodeContext& context_;
+  QuorumMonitor& quorum_;
   const pb::Configuration& configuration_;
   std::map<NodeIndex, Watch> watches_;
   std::set<NodeIndex> linked_peers_;
   std::set<NodeIndex> suspects_;
-  bool has_replaced_connections_ = false;
   Time next_report_time_ = 0;
   Lifetime lifetime_;
 };

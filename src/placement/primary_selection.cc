@@ -181,10 +181,15 @@ class PrimarySelector {
   }
 
   void limit_lp_counts(std::size_t limit) {
+    // The activation would wait for a copy of the tail.
+    const auto can_gain = [this](LpIndex lp, NodeIndex node) {
+      return is_eligible(lp, node) &&
+             (has_tail(lp, node) ||
+              !has_tail(lp, get_primary(configuration_, lp)));
+    };
     for (const pb::Member& member : configuration_.members()) {
       while (lps_[member.index()].size() > limit &&
-             shed_lp(member.index(), limit,
-                     std::bind_front(&PrimarySelector::is_eligible, this))) {
+             shed_lp(member.index(), limit, can_gain)) {
       }
     }
   }

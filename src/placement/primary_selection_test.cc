@@ -34,6 +34,18 @@ TEST(PrimarySelectionTest, ANewMemberBecomesPrimaryOnlyAfterItsCopy) {
   }
 }
 
+TEST(PrimarySelectionTest, NoReturningNodeBecomesPrimaryOnlyForBalance) {
+  // Node 0 has led all LPs while nodes 5 to 9 were evicted.
+  pb::Configuration previous = create_single_lp({0, 1, 2, 3, 4});
+  pb::Configuration next = create_single_lp({0, 5, 1, 2, 3});
+  for (NodeIndex lp = 1; lp < 20; ++lp) {
+    *previous.add_lps() = previous.lps(0);
+    *next.add_lps() = create_single_lp({0, 5 + lp % 5, 1, 2, 3}).lps(0);
+  }
+  select_primaries(previous, true, next);
+  EXPECT_THAT(list_primaries(next), ElementsAre(0, 1));
+}
+
 TEST(PrimarySelectionTest, ADemotedReplicaIsTheLastSubstitute) {
   const pb::Configuration previous = create_single_lp({0, 1, 2, 3, 4});
   pb::Configuration next = previous;

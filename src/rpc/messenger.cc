@@ -24,7 +24,8 @@ Messenger::Messenger(Network& network, TaskQueue& tasks,
       last_call_id_(incarnation >> 1),
       routes_(tasks, {std::bind_front(&Messenger::send_ping, this),
                       std::bind_front(&Messenger::abandon_channel, this),
-                      std::bind_front(&Messenger::announce_detour, this)}) {
+                      std::bind_front(&Messenger::announce_detour, this),
+                      std::bind_front(&Network::retry_connections, &network)}) {
   handlers_[get_type<pb::DetourNotice>()] = [this](Peer, Channel channel,
                                                    const pb::Frame& frame) {
     const auto notice = parse_message<pb::DetourNotice>(frame.body());

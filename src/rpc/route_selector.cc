@@ -93,6 +93,16 @@ void RouteSelector::record_failure(Channel channel) {
   }
 }
 
+void RouteSelector::forget_silence(NodeIndex peer) {
+  silences_.erase(silences_.lower_bound({peer, Lane::kLive}),
+                  silences_.lower_bound({peer + 1, Lane::kLive}));
+}
+
+void RouteSelector::forget_detours(NodeIndex peer) {
+  detours_.erase(detours_.lower_bound({peer, Lane::kLive}),
+                 detours_.lower_bound({peer + 1, Lane::kLive}));
+}
+
 void RouteSelector::adopt_detour(Channel channel, Lane lane) {
   const Key key(channel.route.target, lane);
   if (options_.node_count > 0 && channel != Channel{key.first, lane} &&
@@ -120,6 +130,13 @@ void RouteSelector::tick() {
       continue;
     }
     if (silence.step_count > 1 && !is_called(silence)) continue;
+    if (const auto& peers = options_.searched_peers;
+        !peers.empty() && std::ranges::count(peers, key.first) == 0) {
+      // The peer gets its full time to answer once the limit ends.
+      silence = {.next_step_time = now + get_timeout(key.second),
+                 .call_time = silence.call_time};
+      continue;
+    }
     const std::uint64_t step = silence.step_count++;
     // A dead peer stays silent, so the searches become rarer.
     const Duration timeout = get_timeout(key.second);
@@ -225,6 +242,8 @@ void RouteSelector::record_alternative(Key key, Channel channel) {
       get_timeout(key.second) * (key.second == Lane::kLive ? 3 : 1);
   silence->second.alternative = channel;
   silence->second.next_step_time = tasks_.get_running_time() + timeout;
+  // The cut may have healed since the last attempt.
+  host_.retry_connections(key.first);
   host_.send_ping(get_channel(key.first, key.second), false, timeout,
                   [](bool) {});
 }

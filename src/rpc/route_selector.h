@@ -5,6 +5,7 @@
 #include <map>
 #include <optional>
 #include <set>
+#include <span>
 #include <string>
 #include <utility>
 #include <vector>
@@ -29,6 +30,8 @@ class RouteSelector {
     std::function<void(Channel previous, Lane lane)> report_loss;
     // Makes the peer call adopt_detour, so that both ends switch at once.
     std::function<void(Channel, Lane lane)> announce_detour;
+    // See Network::retry_connections.
+    std::function<void(NodeIndex peer)> retry_connections;
   };
   struct Options {
     NodeIndex self = 0;
@@ -39,6 +42,8 @@ class RouteSelector {
     Duration live_timeout = 0;
     // For the lanes on which a ping may wait behind a transfer.
     Duration transfer_timeout = 0;
+    // If it is not empty, no other peer is searched for.
+    std::span<const NodeIndex> searched_peers = {};
   };
 
   RouteSelector(TaskQueue& tasks, Host host)
@@ -67,8 +72,10 @@ class RouteSelector {
   // Messages on `channel` may have been lost. A detour leaves a relay that has
   // failed, even if it answers again: it may be in a crash loop.
   void record_failure(Channel channel);
-  // Discards the unanswered calls and the search for the live lane of `peer`.
-  void forget_silence(NodeIndex peer) { silences_.erase({peer, Lane::kLive}); }
+  // Discards the unanswered calls and the searches for `peer`.
+  void forget_silence(NodeIndex peer);
+  // Returns to the direct channels. Later messages may overtake earlier ones.
+  void forget_detours(NodeIndex peer);
   // The peer has announced `channel` as its detour for `lane`.
   void adopt_detour(Channel channel, Lane lane);
   void tick();

@@ -28,6 +28,7 @@ void ScriptedNetwork::Port::reset_link(NodeIndex peer) {
   for (const Lane lane : {Lane::kLive, Lane::kBulk}) {
     network_.queues_.erase({index_, peer, lane});
     network_.cut_queues_.erase({index_, peer, lane});
+    network_.close_connection({index_, peer, lane});
   }
 }
 
@@ -61,6 +62,7 @@ void ScriptedNetwork::detach_node(NodeIndex node) {
   }
   for (const auto& [peer, handler] : handlers_) {
     for (const Lane lane : {Lane::kLive, Lane::kBulk}) {
+      close_connection({node, peer, lane});
       if (!cuts_.contains({node, peer, lane}))
         failures_.emplace(peer, node, lane);
     }
@@ -102,6 +104,29 @@ bool ScriptedNetwork::is_refused(NodeIndex node, NodeIndex observer) const {
          !owners.check_machine(node, disk_id, port.address).ok();
 }
 
+bool ScriptedNetwork::use_connection(Channel channel) {
+  const auto [sender, receiver, lane] = channel;
+  if (!tracks_connections_ || sender == receiver) return true;
+  const Channel reverse{receiver, sender, lane};
+  if (open_channels_.insert(channel).second) {
+    ++handshake_counts_[sender];
+    ++handshake_counts_[receiver];
+    if (!open_channels_.insert(reverse).second) failures_.insert(reverse);
+  }
+  if (open_channels_.contains(reverse)) return true;
+  open_channels_.erase(channel);
+  return false;
+}
+
+void ScriptedNetwork::close_connection(Channel channel) {
+  const auto [sender, receiver, lane] = channel;
+  const Channel reverse{receiver, sender, lane};
+  if (open_channels_.erase(channel) > 0 && !cuts_.contains(channel) &&
+      open_channels_.erase(reverse) > 0) {
+    failures_.insert(reverse);
+  }
+}
+
 void ScriptedNetwork::deliver_messages() {
   for (auto [entry, end] = delayed_messages_.equal_range(step_); entry != end;
        ++entry)
@@ -126,7 +151,7 @@ void ScriptedNetwork::deliver_messages() {
     }
     const auto& [sender, receiver, lane] = channel;
     if (handlers_.contains(receiver) && !is_refused(sender, receiver) &&
-        !is_refused(receiver, sender)) {
+        !is_refused(receiver, sender) && use_connection(channel)) {
       due.emplace_back(channel, std::exchange(queue, {}));
     } else {
       queue.clear();

@@ -81,6 +81,14 @@ class ScriptedNetwork {
     };
   }
 
+  // From now on, each end of a lane knows its connection as in TCP. The peer of
+  // a reset sees a link failure: at once, or after a cut at the next message.
+  void track_connections() { tracks_connections_ = true; }
+  // By node, since the last call. Requires track_connections.
+  std::map<NodeIndex, int> take_handshake_counts() {
+    return std::exchange(handshake_counts_, {});
+  }
+
   void deliver_messages();
   // The most bytes that one node has had queued.
   std::size_t get_peak_queued_bytes() const { return peak_queued_bytes_; }
@@ -91,6 +99,9 @@ class ScriptedNetwork {
 
   // Whether `observer` knows that `node` runs on a former machine.
   bool is_refused(NodeIndex node, NodeIndex observer) const;
+  // Returns false if the receiver has closed the sender's connection.
+  bool use_connection(Channel channel);
+  void close_connection(Channel channel);
 
   std::map<NodeIndex, Port*> ports_;
   std::map<NodeIndex, NetworkHandler*> handlers_;
@@ -105,6 +116,10 @@ class ScriptedNetwork {
   std::set<NodeIndex> blocked_receivers_;
   // The channels whose sender has yet to learn of a failure.
   std::set<Channel> failures_;
+  bool tracks_connections_ = false;
+  // Those whose sender has a connection.
+  std::set<Channel> open_channels_;
+  std::map<NodeIndex, int> handshake_counts_;
   std::size_t peak_queued_bytes_ = 0;
   std::function<void(const pb::Envelope&)> observe_envelope_;
 };

@@ -39,9 +39,6 @@ if(TWINWARP_BUILD_TESTS)
     # See journal/bugs/refused_reading_holds_commit.md.
     add_expected_failure(
       1399 "without any fault, the commit lag exceeded 2s.*memory_budget")
-    # See journal/bugs/cut_and_crash_loop_stop_commit.md.
-    add_expected_failure(
-      31001092 "the commit point did not reach.*is being recovered")
   endif()
   math(EXPR zone_seed_count "${group_size} / 2")
   add_test(NAME simulator.zone_seeds

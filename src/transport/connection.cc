@@ -73,6 +73,7 @@ void Connection::start_as_client(const HostPort& address) {
         if (!endpoints.ok())
           return fail(std::string(endpoints.status().message()));
         set_timeout(kConnectTimeout);
+        is_connecting_ = true;
         asio::async_connect(
             socket_, *endpoints,
             bind_handler([this](const asio::ip::tcp::endpoint&) {
@@ -86,6 +87,7 @@ void Connection::start_as_server() {
 }
 
 void Connection::start_session(asio::ssl::stream_base::handshake_type role) {
+  is_connecting_ = false;
   set_timeout(kHandshakeTimeout);
   // An error here recurs in the first read.
   ErrorCode ignored;

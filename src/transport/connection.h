@@ -54,6 +54,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void send_frame(std::string_view frame);
   void close();
 
+  // Whether the peer has yet to answer the request for a TCP connection.
+  bool is_connecting() const { return is_connecting_; }
   // Whether the TCP and TLS handshakes are complete.
   bool is_connected() const { return is_connected_; }
   std::size_t get_queued_bytes() const {
@@ -87,6 +89,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   const Duration& min_acknowledgement_timeout_;
   int acknowledgement_timeout_ms_ = 0;
   Handler* handler_ = nullptr;
+  bool is_connecting_ = false;
   bool is_connected_ = false;
   bool is_closed_ = false;
 

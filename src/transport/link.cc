@@ -66,6 +66,12 @@ void Link::connect_to_peer() {
   connection_->start_as_client(address);
 }
 
+void Link::retry_connection() {
+  if (!connection_ || !connection_->is_connecting()) return;
+  close_connection();
+  connect_to_peer();
+}
+
 bool Link::adopt_connection(const std::shared_ptr<Connection>& connection,
                             const pb::LinkHello& hello) {
   // A former machine may have the host name of its replacement, so only a

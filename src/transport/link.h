@@ -33,6 +33,9 @@ class Link : private Connection::Handler {
   // Makes the next attempt use the first address.
   void restart_address_rotation() { address_index_ = 0; }
 
+  // See Network::retry_connections.
+  void retry_connection();
+
   // Drops the connection and the queue without notifying the handler.
   void reset();
   // Like reset, and notifies the handler later if a message may be lost. Until

@@ -50,6 +50,10 @@ class Network {
   // handle_link_failure here. The peer may see a link failure.
   virtual void reset_link(NodeIndex peer) = 0;
 
+  // Repeats the connection attempts that `peer` has not answered at all,
+  // without waiting for TCP's backoff. Loses no message.
+  virtual void retry_connections(NodeIndex /*peer*/) {}
+
   virtual std::size_t get_queued_bytes(NodeIndex peer, Lane lane) const = 0;
 
   // No open connection fails for a shorter silence of its peer than `timeout`.

@@ -102,6 +102,12 @@ class AsioNetwork : public TcpNetwork {
     }
   }
 
+  void retry_connections(NodeIndex peer) override {
+    for (const auto& link : peers_[peer].links) {
+      if (link) link->retry_connection();
+    }
+  }
+
   void set_min_acknowledgement_timeout(Duration timeout) override {
     context_.min_acknowledgement_timeout = timeout;
   }

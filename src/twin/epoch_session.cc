@@ -22,7 +22,7 @@ EpochSession::EpochSession(const NodeContext& context, NodeState& state,
       recover_(std::move(recover)),
       statistics_(statistics),
       machine_(recover_.commit_time(), context.clock.get_monotonic_time()),
-      monitor_(context, get_configuration()) {
+      monitor_(context, state.quorum, get_configuration()) {
   state_.tree.start_epoch(get_configuration());
   state_.view.primaries = list_lp_primaries(get_configuration());
   watch_partners();

@@ -43,7 +43,6 @@ class EpochSession {
   void handle_directive(const pb::Directive& directive);
   // `neighbor` in a tree has sent a message of this epoch.
   void record_message(NodeIndex neighbor) { monitor_.record_reply(neighbor); }
-  void handle_eviction() { monitor_.replace_connections(); }
   void handle_link_failure(NodeIndex peer) { monitor_.suspect_peer(peer); }
 
   PrimaryRuntime& get_runtime() {

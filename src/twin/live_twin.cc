@@ -117,6 +117,8 @@ void LiveTwin::submit_readings(IngestBatch batch, Callback<IngestResult> done) {
   if (!batch.has_refusals) {
     return router_.submit_readings(std::move(batch), retries, std::move(done));
   }
+  if (const absl::Status status = check_quorum(); !status.ok())
+    return done(status);
   get_commit_point(
       [this, batch = std::move(batch), retries,
        done = std::move(done)](const absl::StatusOr<Time>& time) mutable {

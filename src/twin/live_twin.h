@@ -49,6 +49,9 @@ class LiveTwin : public TwinService {
   NodeStatistics get_statistics() const override {
     return participant_.get_statistics();
   }
+  absl::Status check_quorum() const override {
+    return state_.view.quorum_status;
+  }
   absl::StatusOr<Time> get_cluster_time() const override;
   Time get_earliest_arrival_time() const override {
     return state_.clock.get_earliest_time() - get_max_request_age();

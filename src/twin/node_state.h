@@ -13,6 +13,7 @@
 #include "ingest/gate_sources.h"
 #include "ingest/write_order.h"
 #include "membership/peer_connector.h"
+#include "membership/quorum_monitor.h"
 #include "membership/stall_meter.h"
 #include "membership/zone_risk_monitor.h"
 #include "query/query_service.h"
@@ -38,6 +39,7 @@ struct NodeState {
         gate_sources(context, view),
         tree(context),
         connector(context),
+        quorum(context),
         zone_risks(context),
         stalls(context.clock) {}
 
@@ -60,6 +62,7 @@ struct NodeState {
   // See TwinService::set_missing_record_count.
   std::uint64_t missing_record_count = 0;
   PeerConnector connector;
+  QuorumMonitor quorum;
   ZoneRiskMonitor zone_risks;
   StallMeter stalls;
 };

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <span>
 #include <utility>
 
 #include "base/compression.h"
@@ -41,17 +42,25 @@ void Participant::tick() {
                                     context_.get_member_count());
   context_.messenger.set_silent_link_timeout(
       context_.get_silent_link_timeout());
+  state_.view.quorum_status = state_.quorum.check_quorum();
+  // When a zone's cut heals, each relay would otherwise connect to all peers of
+  // the nodes that it serves.
+  std::span<const NodeIndex> searched_peers;
+  if (!state_.view.quorum_status.ok())
+    searched_peers = {context_.voters.begin(), context_.voters.end()};
   context_.messenger.get_routes().set_options(
       {.self = context_.get_index(),
        .node_count = context_.configured_node_count,
        .live_timeout = context_.get_silence_timeout(),
-       .transfer_timeout = context_.get_silent_link_timeout() / 3});
+       .transfer_timeout = context_.get_silent_link_timeout() / 3,
+       .searched_peers = searched_peers});
   if (epoch_) epoch_->tick();
   state_.connector.tick();
   state_.zone_risks.tick();
   const Time now = context_.get_running_time();
   requests_.expire_requests(now);
-  const bool is_connected = epoch_ && epoch_->is_connected();
+  const bool is_connected =
+      epoch_ && epoch_->is_connected() && state_.view.quorum_status.ok();
   state_.view.is_connected = is_connected && epoch_->is_active();
   if (is_connected && now - state_.view.directive_time < kDirectiveTimeout) {
     next_join_time_ = now + context_.get_failure_timeout();
@@ -174,7 +183,7 @@ void Participant::register_handlers() {
   messenger.register_service<pb::ProbeRequest, pb::ProbeReply>(
       [this](Peer peer, pb::ProbeRequest& request,
              const Callback<pb::ProbeReply>& reply) {
-        if (request.is_evicted() && epoch_) epoch_->handle_eviction();
+        handle_eviction(request.eviction_epoch());
         if (absl::Status status = context_.versions.prepare_revision(
                 request.revision_id(), peer.index);
             !status.ok()) {
@@ -211,7 +220,7 @@ void Participant::handle_directive(pb::Directive& directive) {
   std::optional<Duration> max_age;
   if (directive.has_compressed_recover()) {
     if (find_epoch(directive.epoch()) || !start_epoch(directive)) return;
-    record_directive();
+    record_directive(directive);
   } else if (EpochSession* epoch = find_epoch(directive.epoch())) {
     if (!epoch->is_next_wave(directive.wave())) return;
     if (const Duration delay = epoch->get_max_delay(directive.wave());
@@ -219,7 +228,7 @@ void Participant::handle_directive(pb::Directive& directive) {
         delay < kMaxDirectiveDelay + context_.get_settings().round_interval()) {
       max_age = delay + directive.now_lag();
     }
-    record_directive();
+    record_directive(directive);
     const bool was_active = epoch->is_active();
     epoch->handle_directive(directive);
     if (!was_active) {
@@ -240,7 +249,9 @@ void Participant::handle_directive(pb::Directive& directive) {
   }
 }
 
-void Participant::record_directive() {
+void Participant::record_directive(const pb::Directive& directive) {
+  state_.quorum.record_progress(directive.epoch(), directive.commit_time());
+  state_.view.quorum_status = state_.quorum.check_quorum();
   const Time now = context_.get_running_time();
   if (now - std::exchange(state_.view.directive_time, now) >=
       get_hold_cache_timeout(context_.get_settings())) {
@@ -255,9 +266,11 @@ bool Participant::start_epoch(const pb::Directive& compressed) {
   const pb::Configuration& next = directive.recover().next();
   const pb::Member* self = find_member(next, context_.get_index());
   if (self == nullptr || self->incarnation() != context_.self.incarnation() ||
-      !replica_server_.begin_epoch(next)) {
+      next.epoch() < eviction_epoch_ || !replica_server_.begin_epoch(next)) {
     return false;
   }
+  begun_epoch_ = next.epoch();
+  state_.connector.update_peers(next);
   context_.network.get_disk_owners().adopt_table(
       directive.recover().previous_disk_owners());
   next_disk_owners_ = directive.recover().next_disk_owners();
@@ -308,6 +321,15 @@ void Participant::end_epoch() {
   state_.view.is_connected = false;
 }
 
+// The old epoch would keep opening connections and reporting their failures.
+void Participant::handle_eviction(std::uint64_t epoch) {
+  if (epoch <= begun_epoch_) return;
+  eviction_epoch_ = std::max(eviction_epoch_, epoch);
+  if (epoch_) end_epoch();
+  term_.reset();
+  state_.connector.close_all_links();
+}
+
 void Participant::end_fenced_term() {
   if (!term_ || !replica_server_.is_fenced(term_->lps, term_->number)) return;
   if (epoch_) end_epoch();
@@ -322,12 +344,7 @@ std::string Participant::describe_inactivity() const {
 void Participant::request_join() {
   pb::JoinRequest request;
   *request.mutable_member() = context_.self;
-  // A call, not a message, so that a dead connection is noticed and replaced.
-  for (const NodeIndex voter : context_.voters) {
-    context_.messenger.call_peer<pb::Empty>(
-        voter, Lane::kLive, request, context_.get_failure_timeout(),
-        [](const absl::StatusOr<pb::Empty>&) {});
-  }
+  state_.quorum.call_voters(request);
 }
 
 }  // namespace twinwarp

@@ -32,11 +32,13 @@ class Participant {
   EpochSession* find_epoch(std::uint64_t number) const;
   void receive_directive(pb::Directive& directive);
   void handle_directive(pb::Directive& directive);
-  void record_directive();
+  void record_directive(const pb::Directive& directive);
   bool start_epoch(const pb::Directive& compressed);
   void start_runtime();
   void deliver_batches();
   void end_epoch();
+  // This node is evicted in `epoch`, which may precede the one that it is in.
+  void handle_eviction(std::uint64_t epoch);
   void end_fenced_term();
   bool is_active() const { return epoch_ && epoch_->is_active(); }
   std::string describe_inactivity() const;
@@ -53,6 +55,11 @@ class Participant {
   // The next epoch may continue it.
   std::unique_ptr<PrimaryTerm> term_;
   std::unique_ptr<EpochSession> epoch_;
+  // The number of the last epoch_.
+  std::uint64_t begun_epoch_ = 0;
+  // No earlier epoch may begin, least of all one that handle_eviction has
+  // ended.
+  std::uint64_t eviction_epoch_ = 0;
   // Applies once epoch_ is activated.
   pb::DiskOwnerTable next_disk_owners_;
   std::vector<pb::Directive> deferred_directives_;

@@ -88,6 +88,10 @@ class TwinService {
   virtual NodeStatistics get_statistics() const = 0;
   virtual MemoryAccount& get_memory_account() = 0;
 
+  // Fails with kUnavailable while a majority of the control nodes does not
+  // answer this node. A client should then turn to another node at once.
+  virtual absl::Status check_quorum() const = 0;
+
   // Wall-clock as the cluster agrees on it. Fails with kUnavailable until this
   // node has learned it, also after a long suspension. A node's own clocks may
   // be wrong.

@@ -16,6 +16,7 @@ namespace {
 
 constexpr Duration kAuditWriteTimeout = 2500 * kMillisecond;
 constexpr Duration kClusterTimePollInterval = 20 * kMillisecond;
+constexpr Duration kQuorumPollInterval = 20 * kMillisecond;
 // For a request that tolerates an outage.
 constexpr Duration kMaxAuditWait = 250 * kMillisecond;
 // Covers an outage that an operator has to end.
@@ -146,8 +147,20 @@ void AccessService::admit_request(
         kMaxAuditWait, [fail_step] { fail_step(absl::OkStatus()); });
   }
   if (pending) write_entry(*pending, kAuditWriteTimeout, finish_step);
-  if (!request.token) return;
-  pending ? lease_->renew_lease(finish_step) : lease_->await_lease(finish_step);
+  if (request.token) {
+    pending ? lease_->renew_lease(finish_step)
+            : lease_->await_lease(finish_step);
+  }
+  if (!tolerates_outage) watch_quorum(step_count, decide);
+}
+
+void AccessService::watch_quorum(const std::shared_ptr<int>& step_count,
+                                 const StatusCallback& fail) {
+  if (*step_count == 0) return;
+  if (const absl::Status status = twin_.check_quorum(); !status.ok())
+    return fail(status);
+  table_.get_tasks().schedule_timer(
+      kQuorumPollInterval, [=, this] { watch_quorum(step_count, fail); });
 }
 
 void AccessService::confirm_token(
@@ -166,7 +179,8 @@ void AccessService::confirm_token(
 void AccessService::await_cluster_time(const StatusCallback& done,
                                        Duration timeout) {
   const absl::Status status = twin_.get_cluster_time().status();
-  if (status.ok() || timeout <= 0) return done(status);
+  if (status.ok() || timeout <= 0 || !twin_.check_quorum().ok())
+    return done(status);
   table_.get_tasks().schedule_timer(kClusterTimePollInterval, [=, this] {
     await_cluster_time(done, timeout - kClusterTimePollInterval);
   });

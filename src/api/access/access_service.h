@@ -57,6 +57,9 @@ class AccessService {
 
   void confirm_token(const SharedToken& token, const Responder& responder,
                      const std::function<void(const Responder&)>& handle);
+  // Calls `fail` if this node loses its quorum before `step_count` is 0.
+  void watch_quorum(const std::shared_ptr<int>& step_count,
+                    const StatusCallback& fail);
   void await_cluster_time(const StatusCallback& done, Duration timeout);
   PendingEntry create_entry(const HttpRequest& request);
   void write_entry(const PendingEntry& pending, Duration timeout,

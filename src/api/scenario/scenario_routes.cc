@@ -322,6 +322,7 @@ absl::Status get_scenario(const ScenarioApi& api, HttpRequest& request,
   const AreaName area_name(request.find_query("area"));
   TWINWARP_ASSIGN_OR_RETURN(const bool has_full_detail,
                             parse_full_detail(request));
+  TWINWARP_RETURN_IF_ERROR(api.context.service.check_quorum());
   api.scenarios.read_scenario(
       id, get_detail(area_name),
       render_scenario(api, responder, area_name, has_full_detail));

@@ -25,8 +25,9 @@ TEST_F(HeartbeatTest, EachThatIsAcknowledgedAroundAnOutageStartsAHold) {
   ScriptedCluster& cluster = start_cluster();
   std::vector<Future<IngestResult>> results;
   for (int index = 0; index < 30; ++index) {
+    // The voters answer, so node 4 keeps the requests through the outage.
     for (const NodeIndex node : {0, 1, 2})
-      cluster.get_machine(node).is_paused = index < 20;
+      cluster.get_disk(node).is_stalled = index < 20;
     results.push_back(
         submit_batch(4, create_heartbeat(4, std::to_string(index))));
     cluster.run_for(200 * kMillisecond);

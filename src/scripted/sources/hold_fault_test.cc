@@ -217,21 +217,26 @@ TEST_F(HoldFaultTest, AnEpochRepeatsNoWatermarkFromBeforeTheHold) {
 }
 
 TEST_F(HoldFaultTest, AClosedSourceHoldsAgainThroughARestartingNode) {
-  ScriptedCluster& cluster = start_cluster();
-  send_heartbeat();
-  ASSERT_TRUE(close_source().ok());
-  cluster.stop_nodes({3});
-  cluster.get_network().cut_links(3, {0, 1, 2, 4});
-  cluster.start_nodes({3});
-  cluster.run_for(10 * kMillisecond);
-  const Time watermark = cluster.get_time() + kSecond;
-  const auto result =
-      submit_batch(3, {.source = "gateway", .watermark = watermark});
-  cluster.run_for(300 * kMillisecond);
-  cluster.get_network().heal_links();
-  ASSERT_TRUE(cluster.wait_for_result(result).ok() ||
-              send_watermark(3, watermark).ok());
-  expect_hold(watermark);
+  // The longer cut exceeds failure_timeout, so the node refuses the request.
+  for (const Duration duration : {250 * kMillisecond, 300 * kMillisecond}) {
+    ScriptedCluster& cluster = start_cluster();
+    send_heartbeat();
+    ASSERT_TRUE(close_source().ok());
+    cluster.stop_nodes({3});
+    cluster.get_network().cut_links(3, {0, 1, 2, 4});
+    cluster.start_nodes({3});
+    cluster.run_for(10 * kMillisecond);
+    const Time watermark = cluster.get_time() + kSecond;
+    const IngestBatch batch{.source = "gateway", .watermark = watermark};
+    auto result = submit_batch(3, batch);
+    cluster.run_for(duration);
+    ASSERT_EQ(result->has_value(), duration == 300 * kMillisecond);
+    if (result->has_value()) result = submit_batch(3, batch);
+    cluster.get_network().heal_links();
+    ASSERT_TRUE(cluster.wait_for_result(result).ok() ||
+                send_watermark(3, watermark).ok());
+    expect_hold(watermark);
+  }
 }
 
 TEST_F(HoldFaultTest, ARequestInAPausedNodeDoesNotUndoAClose) {

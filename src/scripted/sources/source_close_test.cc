@@ -55,8 +55,9 @@ TEST_F(SourceCloseTest, ANodeThatMissedACloseStartsTheNextHoldOnceItRejoins) {
   ASSERT_TRUE(close_source().ok());
   cluster.run_for(kSecond);
   batch.watermark = cluster.get_time();
+  ASSERT_TRUE(absl::IsUnavailable(write_batch(3, batch).status()));
+  // This one arrives before the node has learned of the close.
   const auto result = submit_batch(3, batch);
-  cluster.run_for(200 * kMillisecond);
   cluster.get_network().heal_links();
   ASSERT_TRUE(cluster.wait_for_result(result).ok());
   cluster.run_for(4 * kSecond);
@@ -218,7 +219,7 @@ TEST_F(SourceCloseTest, ANodeCutOffWithItsParentAcknowledgesNoClosedSource) {
   batch.watermark = cluster.get_time();
   const auto result = submit_batch(4, batch);
   cluster.run_for(100 * kMillisecond);
-  EXPECT_FALSE(result->has_value());
+  EXPECT_FALSE(cluster.wait_for_result(result, 0).ok());
   cluster.get_network().heal_links();
   ASSERT_TRUE(write_batch(2, batch).ok());
   cluster.run_for(4 * kSecond);

@@ -56,3 +56,22 @@ def test_stops_and_names_lp_that_lost_all_copies(faulty_cluster):
     assert client.send_request("GET", path, timeout=30).status == 503
     batch = {"readings": [{"sensor": sensor["name"], "time": get_time(), "value": 1}]}
     assert client.send_request("POST", "/v1/readings", batch, timeout=30).status == 503
+
+
+def test_node_without_quorum_refuses_readings_and_what_ifs(start_cluster):
+    cluster = start_cluster()
+    sensors = cluster.get_json("/v1/sensors")["sensors"]
+    sensor = next(x["name"] for x in sensors if x["kind"] == "analog")
+    for node in range(3):
+        cluster.kill_node(node)
+
+    def is_refused(method, path, body=None):
+        response = cluster.send_request(method, path, body, node=4)
+        return response.status == 503 and "has no quorum" in str(response.json)
+
+    # The timeout of a request has another message.
+    reading = {"sensor": sensor, "time": get_time(), "value": 1}
+    batch = {"source": "gateway", "watermark": get_time(), "readings": [reading]}
+    wait_until(lambda: is_refused("POST", "/v1/readings", batch))
+    request = {"horizon": "1m", "changes": []}
+    wait_until(lambda: is_refused("POST", "/v1/scenarios", request))
