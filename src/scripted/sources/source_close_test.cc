@@ -65,22 +65,30 @@ TEST_F(SourceCloseTest, ANodeThatMissedACloseStartsTheNextHoldOnceItRejoins) {
 }
 
 TEST_F(SourceCloseTest, AnEvictedNodeAcknowledgesNoWatermarkWithoutAHold) {
-  ScriptedCluster& cluster = start_cluster();
-  IngestBatch batch{.source = "gateway", .watermark = cluster.get_time()};
-  ASSERT_TRUE(write_batch(3, batch).ok());
-  cluster.get_network().cut_links(3, {0, 1, 2, 4});
-  ASSERT_TRUE(cluster.run_until(kEvictionTimeout + 100 * kMillisecond, [&] {
-    return !is_participant(cluster.get_service(2).get_configuration(), 3);
-  }));
-  const Time eviction_time = cluster.get_time();
-  ASSERT_TRUE(close_source().ok());
-  EXPECT_LT(cluster.get_time() - eviction_time, kSecond);
-  batch.watermark = cluster.get_time();
-  const auto result = submit_batch(3, batch);
-  cluster.get_network().heal_links();
-  ASSERT_TRUE(cluster.wait_for_result(result).ok());
-  cluster.run_for(4 * kSecond);
-  EXPECT_EQ(read_commit_point(2).value(), batch.watermark);
+  // A coordinator without LPs keeps its connection, and so its old waves
+  // arrive.
+  for (const bool is_coordinator_drained : {false, true}) {
+    ScriptedCluster& cluster = start_cluster();
+    if (is_coordinator_drained) {
+      ASSERT_TRUE(set_drained(0, true).ok());
+      cluster.run_for(2 * kSecond);
+    }
+    IngestBatch batch{.source = "gateway", .watermark = cluster.get_time()};
+    ASSERT_TRUE(write_batch(3, batch).ok());
+    cluster.get_network().cut_links(3, {0, 1, 2, 4});
+    ASSERT_TRUE(cluster.run_until(kEvictionTimeout + 100 * kMillisecond, [&] {
+      return !is_participant(cluster.get_service(2).get_configuration(), 3);
+    }));
+    const Time eviction_time = cluster.get_time();
+    ASSERT_TRUE(close_source().ok());
+    EXPECT_LT(cluster.get_time() - eviction_time, kSecond);
+    batch.watermark = cluster.get_time();
+    const auto result = submit_batch(3, batch);
+    cluster.get_network().heal_links();
+    ASSERT_TRUE(cluster.wait_for_result(result).ok());
+    cluster.run_for(4 * kSecond);
+    EXPECT_EQ(read_commit_point(2).value(), batch.watermark);
+  }
 }
 
 TEST_F(SourceCloseTest, ANodeThatWasPausedDuringACloseStartsTheNextHold) {
