@@ -37,6 +37,7 @@ describes the code of its time. The [docs](../docs) describe the present.
 - [The node process is crash-only](crash-only-node.md)
 - [Moving LPs off a slow node](slow-nodes.md)
 - [Zones](zones.md)
+- [The cut and return of a zone](zone-return.md)
 - [Static placement or load-driven migration](load-migration.md)
 - [The version switch](version-switch.md)
 - [Upgrading without stopping nodes by hand](upgrade.md)
