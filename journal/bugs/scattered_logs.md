@@ -16,4 +16,6 @@ The most logs of one node, by the placement alone, with 5,000 LPs:
 | One node evicted | 104 | 7 | 18 | 6 |
 | The worst of 60 epochs with evictions and demotions | 141 | 10 | 27 | 10 |
 
+In the model of 160 nodes with a core each, node 6 was the busiest, at 64%, and after the death of node 81 its neighbor, at 72%. With the fix, a relay of the tree is the busiest, at 48%; the median node has 12%.
+
 A cluster that has scattered LPs already keeps them, since a placement moves no replica without a gain in balance.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 #include <tuple>
 #include <utility>
 
@@ -26,7 +27,12 @@ PlacementPolicy::PlacementPolicy(const pb::Configuration& configuration,
                       rank++ / static_cast<double>(members.size())};
     }
   }
-  for (const NodeIndex node : nodes) nodes_[node].is_eligible = true;
+  std::set<NodeIndex> zones;
+  for (const NodeIndex node : nodes) {
+    nodes_[node].is_eligible = true;
+    zones.insert(nodes_[node].zone);
+  }
+  zone_count_ = zones.size();
   std::ranges::sort(ring_, {}, [this](NodeIndex node) {
     return std::pair(nodes_[node].ring_position, node);
   });
@@ -92,10 +98,18 @@ std::vector<PlacementPolicy::Block> PlacementPolicy::list_blocks(
 void PlacementPolicy::select_witnesses(pb::LpPlacement& placement) const {
   std::vector<NodeIndex> members(placement.replicas().begin(),
                                  placement.replicas().end());
+  // Two zones have room for four, unless one has all replicas. The search for a
+  // fifth would visit the whole ring for each LP.
+  const bool has_several_zones =
+      std::ranges::any_of(members, [&](NodeIndex node) {
+        return nodes_[node].zone != nodes_[members.front()].zone;
+      });
+  const std::size_t max_count =
+      std::min(2 * replica_count_ - 1,
+               has_several_zones ? kMaxFaultCount * zone_count_ : ring_.size());
   const std::size_t first = find_ring_index(placement.home());
   for (std::size_t offset = 0;
-       offset < ring_.size() && members.size() < 2 * replica_count_ - 1;
-       ++offset) {
+       offset < ring_.size() && members.size() < max_count; ++offset) {
     const NodeIndex node = ring_[(first + offset) % ring_.size()];
     if (!can_place_node(members, members.size(), node, kMaxFaultCount))
       continue;

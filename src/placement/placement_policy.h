@@ -70,6 +70,8 @@ class PlacementPolicy {
                      std::size_t zone_limit);
 
   const std::size_t replica_count_;
+  // Of the eligible nodes.
+  std::size_t zone_count_ = 0;
   // By node index.
   std::vector<Node> nodes_;
   // The eligible nodes by ring position, so that the zones alternate.
