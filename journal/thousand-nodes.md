@@ -39,6 +39,10 @@ The first runs of the closes, with 3.8 s, also had a model of the tokens' renewa
 Two changes follow from the code, and the model cannot show them. An unhealthy status [probed all nodes](bugs/status_probes_all_nodes.md).
 And each node built `GET /v1/routing` as a tree of 14,000 JSON values in each epoch, on the protocol thread; it now writes the text directly.
 
+With two zones left, the search for a fifth member of each log visited all nodes, for 48 ms in the two epochs of a cut. It now stops at four.
+
+The run on 160 machines showed a cost that this model had too, but on nodes whose cores it did not count: [scattered logs](bugs/scattered_logs.md).
+
 ## Grants
 
 A commit by grants needs every primary. A primary that exceeds its share of the 400 revocations a second suspends its grants, and at 1,000 nodes two revocations within 2 s do that.
@@ -68,6 +72,9 @@ A pause costs the silence timeout, which is 1.5 s at this size: a paused primary
 
 - The task that starts a recovery still takes about 30 ms, and the activation 18 ms. No function has over a third: they copy, compare and serialize configurations of 5,000 messages.
 - Each node parses both configurations, about 5 ms, before it forwards them to the next of three levels.
-- The cut of the coordinator's zone raised the lag to 3.1 s, in two epochs. Only the coordinator that was cut off was profiled.
+- The cut of the coordinator's zone takes two epochs, one after each timeout, of 1.5 and 3 s. With slowdown 2 the lag reached 4.6 s, and reports of failures filled the successor's core for about 2 s.
+- **Gateways that do not wait for their responses can keep the coordinator saturated.** The model's gateways send a request and a copy every 100 ms in any case. After that cut, the lag stayed at 3 to 6 s for the 17 s that were run.
+  The likely cause: once waves are over 610 ms apart, each request with a watermark asks the coordinator for its hold, which delays the next wave. With gateways changed to wait up to 500 ms for a response, the lag was back at 0.3 s within a second of the eviction.
+  That run also had fewer copies of those requests, whose own gain was not measured. These runs included changes of failure detection and of a zone's return that were still in progress.
 - The scheduler of what-ifs is not in the model. It copies a table of all nodes for each waiting scenario at each dispatch.
 - Each write of the register's state sends the whole placement, about 250 kB, to each voter.
