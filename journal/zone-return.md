@@ -39,7 +39,10 @@ and links that heal within 1 s. The model is deterministic. Cells are before and
 On 495 nodes the requests to join are rarer, and the old rule happened to admit 156 of the 165 nodes at once. Above 128 nodes, no node but a voter had more than 44 handshakes at the return; before, the most was 141.
 The rules were not measured one by one.
 
-The lag in this model does not change, because its epochs take only a few round trips. The gain on machines is the epochs that do not happen: each restarts most primaries.
+The lag in this model hardly changes, because its epochs take only a few round trips. The gain on machines is the epochs that do not happen: each restarts most primaries.
+
+With the voters' costs for packets and handshakes, `twinwarp_voter_load 1000 5000 0 cut steady heal` has a lag of 2.3 s at the cut, in two epochs, and of 0.5 s at the return, in one.
+That is one run, with the other changes of this release, and without the time of the voters' code.
 
 With 36 local nodes and TLS, on a busy host, a zone joined in one epoch without a needless detour, and its primaries returned in a second. The lag reached 0.7 s at the cut and at the return.
 
