@@ -4,4 +4,5 @@
 - **Cause.** Runs are sized by the newest revision. A request that did not fit was taken to wait for lost nodes, and the idle ones were kept for it.
 - **Fix.** Such a request keeps no nodes. It fails as `too_large` if it would not fit after the return of all nodes that are not drained.
 - **Cost.** Its own revision may still fit. Sizing each run by its revision would need that revision's model in the scheduler.
+  A drain counts as a removal, so it fails a request that needs the node even if `cluster undrain` follows; 436a7b59 waited for that.
 - **Test.** `test_request_finishes_after_an_edit_has_enlarged_the_plant`.
