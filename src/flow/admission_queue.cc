@@ -37,7 +37,16 @@ void AdmissionQueue::add_request(Request request, Time now) {
   requests_.emplace(key, std::move(request));
   while (requests_.size() > 1 && queued_count_ * kBytesPerWaitingReading >
                                      memory_.get_budget_bytes() / 8) {
-    refuse_request(take_request(std::prev(requests_.end())), now);
+    // The refusal of any other request would stop the commit point until its
+    // retry. See journal/bugs/refused_reading_holds_commit.md.
+    const auto delayed = std::find_if(
+        requests_.rbegin(), requests_.rend(), [this](const auto& entry) {
+          return entry.second.is_holding &&
+                 find_restriction(entry.second) != pb::FlowLimit::NONE;
+        });
+    const auto next =
+        delayed == requests_.rend() ? requests_.end() : delayed.base();
+    refuse_request(take_request(std::prev(next)), now);
   }
 }
 

@@ -131,6 +131,32 @@ TEST_F(FlowTest, ARefusedWriterWithoutAHoldIsNotLateWhenItRetries) {
   EXPECT_TRUE(wait_for_commit(0));
 }
 
+TEST_F(FlowTest, TheRequestsOfADelayedHolderDisplaceNoWriterWithoutAHold) {
+  ClusterOptions options{.memory_budget_bytes = 1 << 20};
+  options.settings.set_lateness(0);
+  ScriptedCluster& cluster = start_cluster(options);
+  // Memory is then short, but not exhausted.
+  cluster.get_service(0).get_memory_account().set_usage(
+      MemoryConsumer::kHttpBodies, 800 << 10);
+  send_heartbeat("silent");
+  send_heartbeat();
+  cluster.run_for(600 * kMillisecond);
+  for (int count = 0; count < 20; ++count) {
+    submit_batch(0, {.source = "gateway",
+                     .readings = {{cluster.get_time(), 0}},
+                     .is_holding = true});
+  }
+  cluster.run_for(10 * kMillisecond);
+
+  EXPECT_TRUE(write_reading(0, 0));
+
+  ASSERT_TRUE(close_source("silent").ok());
+  ASSERT_TRUE(close_source().ok());
+  const Time time = cluster.get_time();
+  cluster.run_for(kSecond);
+  EXPECT_GT(read_commit_point(0).value(), time);
+}
+
 TEST_F(FlowTest, CommittedReadingsArePackedAndStayReadable) {
   constexpr int kReadingCount = 30000;
   ScriptedCluster& cluster = start_cluster({.memory_budget_bytes = 1 << 20});
