@@ -4,12 +4,31 @@
 #include <span>
 #include <utility>
 
+#include "base/compression.h"
+
 namespace twinwarp {
 namespace {
 
 // The other members learn the commit point only from records. History batches
 // are usually more frequent than this.
 constexpr Duration kMaxCommitRecordDelay = 200 * kMillisecond;
+// To a member that lags the quorum. Its pings, waves and replies wait behind
+// these bytes, and a longer wait would look like a failure.
+constexpr std::size_t kMaxLaggingBytes = 512 << 10;
+
+// A history batch has whole states, which are mostly alike. Readings and spans
+// do not shrink. See journal/saturation.md.
+std::string encode_wire_record(const pb::Append& append, std::string record) {
+  constexpr std::size_t kMinCompressedBytes = 4096;
+  if (!append.has_changes() || !append.spans().empty() ||
+      record.size() < kMinCompressedBytes) {
+    return record;
+  }
+  pb::Append compressed;
+  compressed.set_compressed_record(
+      compress_bytes(record, kFastCompressionLevel));
+  return serialize_message(compressed);
+}
 
 }  // namespace
 
@@ -32,19 +51,17 @@ std::size_t QuorumLog::append_record(pb::Append& append) {
   append.set_commit_time(logged_commit_time_);
   *append.mutable_lps() = options_.start.lps();
   *append.mutable_replicated_interval() = find_replicated_interval();
-  const std::size_t size =
-      records_.emplace_back(serialize_message(append)).size();
-  retained_bytes_ += size;
-  for (Follower& follower : followers_) {
-    if (follower.is_streaming) send_record(follower, last_index_);
-  }
+  const std::string record = serialize_message(append);
+  retained_bytes_ +=
+      records_.emplace_back(encode_wire_record(append, record)).size();
+  for (Follower& follower : followers_) send_records(follower);
   replicas_.await_durable(lifetime_.guard_callback(
       [this, index = last_index_,
-       interval = replicas_.append_history(append, records_.back())] {
+       interval = replicas_.append_history(append, record)] {
         followers_.front().stored_interval = interval;
         record_durable_index(followers_.front(), index);
       }));
-  return size;
+  return record.size();
 }
 
 bool QuorumLog::is_durable(std::uint64_t index) const {
@@ -100,24 +117,41 @@ void QuorumLog::resume_member(Follower& follower, std::uint64_t index) {
     sync_member(follower);
   } else {
     follower.is_streaming = true;
-    for (std::uint64_t next = index + 1; next <= last_index_; ++next)
-      send_record(follower, next);
+    follower.sent_index = index;
+    follower.unanswered_bytes = 0;
+    send_records(follower);
   }
   record_durable_index(follower, index);
 }
 
+void QuorumLog::send_records(Follower& follower) {
+  // The reply to an earlier call may have released further records.
+  follower.sent_index = std::max(follower.sent_index, get_released_index());
+  while (follower.is_streaming && follower.sent_index < last_index_ &&
+         (follower.unanswered_bytes < kMaxLaggingBytes ||
+          !is_durable(follower.durable_count))) {
+    send_record(follower, ++follower.sent_index);
+  }
+}
+
 void QuorumLog::send_record(Follower& follower, std::uint64_t index) {
+  const std::string& record = records_[index - get_released_index() - 1];
+  follower.unanswered_bytes += record.size();
   context_.messenger.call_with_body<pb::AppendReply, pb::Append>(
-      follower.member.node, Lane::kLive,
-      records_[index - get_released_index() - 1],
+      follower.member.node, Lane::kLive, record,
       context_.extend_timeout(kAppendTimeout),
       lifetime_.guard_callback(
-          [this, &follower, index, sync_count = follower.sync_count](
+          [this, &follower, index, size = record.size(),
+           sync_count = follower.sync_count](
               const absl::StatusOr<pb::AppendReply>& reply) {
             if (!reply.ok())
               return handle_failure(follower, sync_count, reply.status());
             follower.retries.reset_delay();
             follower.stored_interval = reply->stored_interval();
+            if (sync_count == follower.sync_count) {
+              follower.unanswered_bytes -= size;
+              send_records(follower);
+            }
             record_durable_index(follower, index);
           }));
 }

@@ -54,6 +54,9 @@ class QuorumLog {
     std::uint64_t durable_count = 0;
     // False from a failure until the reply to the next SyncRequest.
     bool is_streaming = false;
+    // Both are valid while is_streaming.
+    std::uint64_t sent_index = 0;
+    std::size_t unanswered_bytes = 0;
     // Of the SyncRequests. Errors of earlier calls are ignored.
     std::uint64_t sync_count = 0;
     RetrySchedule retries{{.max_delay = 200 * kMillisecond}};
@@ -66,6 +69,7 @@ class QuorumLog {
   pb::StoredInterval find_replicated_interval() const;
   void sync_member(Follower& follower);
   void resume_member(Follower& follower, std::uint64_t index);
+  void send_records(Follower& follower);
   void send_record(Follower& follower, std::uint64_t index);
   void handle_failure(Follower& follower, std::uint64_t sync_count,
                       const absl::Status& error);
@@ -77,7 +81,7 @@ class QuorumLog {
   const Options options_;
   // In the order of Options::members.
   std::vector<Follower> followers_;
-  // The last records, serialized.
+  // The last records, as they are sent.
   std::deque<std::string> records_;
   std::size_t retained_bytes_ = 0;
   std::uint64_t last_index_ = 0;

@@ -6,6 +6,7 @@
 #include <array>
 #include <utility>
 
+#include "base/compression.h"
 #include "placement/terms.h"
 
 namespace twinwarp {
@@ -103,6 +104,10 @@ void ReplicaServer::serve_append(std::string_view body,
   pb::Append& append = body.size() > kMaxReusedBytes ? large_append : append_;
   TWINWARP_CHECK(
       append.ParseFromArray(body.data(), static_cast<int>(body.size())));
+  if (!append.compressed_record().empty()) {
+    return serve_append(decompress_bytes(append.compressed_record()).value(),
+                        std::move(reply));
+  }
   if (is_fenced(append.lps(), append.epoch()))
     return reply(get_epoch_error(append.epoch()));
   for (const LpIndex lp : append.lps()) {

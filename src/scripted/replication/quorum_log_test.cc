@@ -1,3 +1,4 @@
+#include "replication/replication.pb.h"
 #include "scripted/cluster_fixture.h"
 #include "storage/storage_key.h"
 
@@ -55,6 +56,34 @@ TEST_F(QuorumLogTest, CommitContinuesWhileBothBackupsCannotSync) {
                     get_default_settings().lateness();
   cluster.run_for(300 * kMillisecond);
   EXPECT_GE(read_commit_point(0).value(), time);
+}
+
+TEST_F(QuorumLogTest, ALaggingMemberGetsFewRecordsAtATime) {
+  ScriptedCluster& cluster = start_ten_nodes();
+  set_logs_stalled({9}, true);
+  write_readings(80);
+  EXPECT_LT(count_tail_readings(9), 60'000);
+  set_logs_stalled({9}, false);
+  cluster.run_for(20 * kMillisecond);
+  EXPECT_EQ(count_tail_readings(9), 80'000);
+}
+
+TEST_F(QuorumLogTest, ALargeHistoryBatchIsSentCompressed) {
+  ScriptedCluster& cluster = start_ten_nodes();
+  int compressed_count = 0;
+  cluster.get_network().observe_messages<pb::Append>(
+      [&](const pb::Append& append) {
+        compressed_count += append.compressed_record().empty() ? 0 : 1;
+      });
+  IngestBatch batch;
+  Time time = cluster.get_time();
+  while (batch.readings.size() < 1000) batch.readings.push_back({++time, kLp});
+  ASSERT_TRUE(write_batch(kLp, batch).ok());
+  ASSERT_TRUE(wait_for_commit(0, kSecond));
+  EXPECT_EQ(compressed_count, 4);
+  cluster.stop_nodes({5});
+  ASSERT_TRUE(wait_for_commit(0, kSecond));
+  EXPECT_EQ(list_readings(0, kLp), batch.readings);
 }
 
 TEST_F(QuorumLogTest, OneWitnessRestoresWhatThePrimaryAndTheOtherHaveLost) {

@@ -55,8 +55,8 @@ MUTATIONS = [
     Mutation(
         "skip_retransmission",
         "replication/quorum_log.cc",
-        "next <= last_index_",
-        "ORIGINAL && !MUTANT",
+        "follower.sent_index = index;",
+        "ORIGINAL if (MUTANT) follower.sent_index = last_index_;",
     ),
     Mutation(
         "start_log_with_other_readings",
