@@ -14,7 +14,8 @@ namespace {
 
 // Most revocations reach only the entries that this leaves unpacked.
 constexpr std::size_t kMaxUnpackedBytes = 4 << 20;
-// A larger part is compressed with kFastCompressionLevel.
+// A larger part, or one that is spilled, is compressed with
+// kFastCompressionLevel.
 constexpr std::size_t kMaxDefaultLevelBytes = 256 << 10;
 
 template <typename Entry>
@@ -172,9 +173,11 @@ bool EntryChunk<Entry>::pack_in_place(Storage* storage) {
     encode_entries(kMaxTime, encoder, part);
     const std::string bytes = part.SerializeAsString();
     const std::size_t weight = summary_.weight;
-    *this = {part, compress_bytes(bytes, bytes.size() > kMaxDefaultLevelBytes
-                                             ? kFastCompressionLevel
-                                             : kDefaultCompressionLevel)};
+    *this = {part,
+             compress_bytes(bytes, storage != nullptr ||
+                                           bytes.size() > kMaxDefaultLevelBytes
+                                       ? kFastCompressionLevel
+                                       : kDefaultCompressionLevel)};
     summary_.weight = weight;
   }
   if (storage == nullptr || frame_.empty()) return has_entries;

@@ -55,7 +55,7 @@ class ReadingChunk {
   ReadingChunk share_chunk() const;
   // These two keep the cached totals.
   void insert_reading(std::size_t index, const Reading& reading);
-  void append_chunk(ReadingChunk& next);
+  void append_chunk(ReadingChunk& next, std::size_t capacity);
 
   const ReadingTotals& cache_totals();
   // Present from cache_totals or pack_in_place until modify_readings.
@@ -83,6 +83,8 @@ class ReadingChunk {
   // Requires: not empty, and not packed.
   // Spills it too, unless `storage` is null.
   void pack_in_place(Storage* storage);
+  // Returns whether it has freed any memory. Requires: is_packed().
+  bool spill_in_place(Storage& storage);
   void drop_cache() const {
     if (!readings_.empty() && packed_) readings_ = std::vector<Reading>();
   }
@@ -93,7 +95,7 @@ class ReadingChunk {
   struct Packed {
     std::size_t reading_count = 0;
     Reading last_reading;
-    // One of the two has a serialized pb::Readings.
+    // One of the two has the packed readings.
     std::string columns;
     std::unique_ptr<SpilledBytes> spilled_columns;
   };

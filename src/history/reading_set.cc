@@ -221,11 +221,14 @@ std::size_t ReadingSet::merge_chunks(std::size_t index, std::size_t max_count,
   const auto first = chunks_.begin() + static_cast<std::ptrdiff_t>(index);
   auto last = first + 1;
   std::size_t count = 1;
+  std::size_t reading_count = first->size();
   for (; count < max_count && last != chunks_.end() && !last->is_packed() &&
          last->back().time <= time;
        ++count, ++last) {
-    first->append_chunk(*last);
+    reading_count += last->size();
   }
+  for (auto next = first + 1; next != last; ++next)
+    first->append_chunk(*next, reading_count);
   chunks_.erase(first + 1, last);
   return count;
 }
@@ -235,8 +238,16 @@ ReadingSet::PackedSize ReadingSet::pack_through(Time time,
                                                 Storage* storage) {
   std::size_t& count = packed_chunk_count_;
   if (count == 0 || count > chunks_.size() || !chunks_[count - 1].is_packed()) {
-    count = 0;
+    count = spilled_chunk_count_ = 0;
     packed_size_ = {};
+  }
+  for (; storage != nullptr && chunk_allowance > 0 &&
+         spilled_chunk_count_ < count;
+       ++spilled_chunk_count_) {
+    Chunk& chunk = chunks_[spilled_chunk_count_];
+    packed_size_.byte_count -= chunk.get_packed_bytes();
+    if (chunk.spill_in_place(*storage)) --chunk_allowance;
+    packed_size_.byte_count += chunk.get_packed_bytes();
   }
   for (; count < chunks_.size(); ++count) {
     Chunk& chunk = chunks_[count];

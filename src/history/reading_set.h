@@ -114,8 +114,8 @@ class ReadingSet {
     std::size_t byte_count = 0;
   };
   // Packs the chunks that end by `time`, and subtracts their number from
-  // `chunk_allowance` until that is 0. Spills them unless `storage` is null.
-  // Returns the size of the packed prefix.
+  // `chunk_allowance` until that is 0. Unless `storage` is null, spills them
+  // and those that were packed earlier. Returns the size of the packed prefix.
   PackedSize pack_through(Time time, std::size_t& chunk_allowance,
                           Storage* storage = nullptr);
   // Invalidates references to readings, but no iterator.
@@ -137,6 +137,8 @@ class ReadingSet {
   // Of a prefix of chunks_. Valid only if its last chunk is packed.
   std::size_t packed_chunk_count_ = 0;
   PackedSize packed_size_;
+  // Of a prefix of those chunks, which pack_through need not spill.
+  std::size_t spilled_chunk_count_ = 0;
   // Bounds for the first and the last time of each sensor in packed chunks.
   absl::flat_hash_map<SensorIndex, std::pair<Time, Time>> packed_times_;
   // Undefined while chunks_ is empty, which keeps a moved-from set valid.

@@ -52,6 +52,35 @@ TEST(ReadingSetTest, MatchesAnOrderedSet) {
   }
 }
 
+TEST(ReadingSetTest, PackingKeepsEveryKindOfReading) {
+  const Value number = Value::from_number(-0.0);
+  const std::vector<Value> rare_values = {
+      Value::from_boolean(true), Value::from_string("id"),
+      Value::from_bad_quality(), number.with_original_time(5),
+      number.with_provenance({7, 8})};
+  // The period decides whether a chunk has rows.
+  for (const std::size_t period : {7, 50}) {
+    std::vector<Reading> expected;
+    Time time = -kMinute;
+    for (std::size_t index = 0; index < 1000; ++index) {
+      const std::size_t phase = index % period;
+      expected.push_back(
+          {time += phase == 5 ? 5 * kSecond : 1, UINT32_MAX,
+           phase == 6 ? 9U : 0U,
+           phase < rare_values.size() ? rare_values[phase] : number});
+    }
+    ReadingSet readings(expected.begin(), expected.end());
+    MemoryStorage storage;
+    std::size_t chunk_allowance = 1000;
+    const auto packed = readings.pack_through(kMaxTime, chunk_allowance);
+    EXPECT_TRUE(std::ranges::equal(ReadingSet(readings), expected));
+    EXPECT_LT(
+        readings.pack_through(kMaxTime, chunk_allowance, &storage).byte_count,
+        packed.byte_count / 10);
+    EXPECT_TRUE(std::ranges::equal(readings, expected));
+  }
+}
+
 TEST(ReadingSetTest, SpilledReadingsTakeLittleMemory) {
   MemoryStorage storage;
   ReadingSet readings;

@@ -246,6 +246,7 @@ bool SegmentEncoder::skip_part(const Segment& segment) {
 std::string SegmentEncoder::encode_reading_part(const Segment& segment) {
   auto [next, last] = get_remaining_readings(segment);
   std::vector<Reading> readings;
+  if (next != last) readings.reserve(kPartReadingCount);
   for (; next != last && readings.size() < part_reading_count_; ++next)
     readings.push_back(*next);
   if (readings.size() < kMinPartReadingCount) return "";

@@ -61,12 +61,39 @@ struct Sample {
   double number = 0;
 };
 
+std::uint64_t get_series_key(const Sample& sample) {
+  return std::uint64_t{sample.sensor} << 1 | (sample.is_boolean ? 1 : 0);
+}
+
+// A stable radix sort. The sensors of an LP differ in few digits.
+void sort_by_series(std::vector<Sample>& samples) {
+  constexpr int kDigitWidth = 8;
+  constexpr std::size_t kDigitCount = 1 << kDigitWidth;
+  std::uint64_t varying_bits = 0;
+  for (const Sample& sample : samples)
+    varying_bits |= get_series_key(sample) ^ get_series_key(samples.front());
+  std::vector<Sample> sorted(samples.size());
+  for (int shift = 0; varying_bits >> shift != 0; shift += kDigitWidth) {
+    const auto get_digit = [shift](const Sample& sample) {
+      return (get_series_key(sample) >> shift) % kDigitCount;
+    };
+    std::array<std::uint32_t, kDigitCount + 1> offsets{};
+    for (const Sample& sample : samples) ++offsets[get_digit(sample) + 1];
+    std::partial_sum(offsets.begin(), offsets.end(), offsets.begin());
+    for (const Sample& sample : samples)
+      sorted[offsets[get_digit(sample)]++] = sample;
+    samples.swap(sorted);
+  }
+}
+
 unsigned select_value_form(std::span<const Sample> series) {
   if (series.front().is_boolean) return kBooleanForm;
   unsigned form = 0;
   const auto is_exact = [&form](const Sample& sample) {
-    return convert_to_value(convert_to_integer(sample.number, form), form) ==
-           Value::from_number(sample.number);
+    const Value value =
+        convert_to_value(convert_to_integer(sample.number, form), form);
+    return std::bit_cast<std::uint64_t>(value.get_number()) ==
+           std::bit_cast<std::uint64_t>(sample.number);
   };
   while (form < kFloat64Form && !std::ranges::all_of(series, is_exact)) ++form;
   return form;
@@ -214,6 +241,7 @@ absl::StatusOr<std::vector<Reading>> unpack_other_readings(
 pb::SensorColumns pack_sensor_columns(std::span<const Reading> readings) {
   std::vector<Time> times;
   std::vector<Sample> samples;
+  times.reserve(readings.size());
   samples.reserve(readings.size());
   pb::Readings others;
   // A few times with nanoseconds would lower the unit of all others.
@@ -237,14 +265,14 @@ pb::SensorColumns pack_sensor_columns(std::span<const Reading> readings) {
                        static_cast<std::uint32_t>(times.size() - 1),
                        reading.value.get_number()});
   }
-  const auto get_series_key = [](const Sample& sample) {
-    return std::uint64_t{sample.sensor} << 1 | (sample.is_boolean ? 1 : 0);
-  };
-  std::ranges::stable_sort(samples, {}, get_series_key);
+  sort_by_series(samples);
   SeriesWriter writer;
   for (auto begin = samples.begin(); begin != samples.end();) {
-    const auto end = std::ranges::upper_bound(
-        begin, samples.end(), get_series_key(*begin), {}, get_series_key);
+    const auto end =
+        std::find_if(begin, samples.end(),
+                     [key = get_series_key(*begin)](const Sample& sample) {
+                       return get_series_key(sample) != key;
+                     });
     writer.append_series({std::exchange(begin, end), end});
   }
   pb::SensorColumns columns;

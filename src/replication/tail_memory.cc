@@ -65,13 +65,13 @@ void TailMemory::pack_excess(
     std::size_t reading_count, Time commit_time,
     absl::FunctionRef<bool(std::size_t)> is_being_copied) {
   limit_caches();
-  // Packing costs CPU time, so only the excess is packed. Once most readings
-  // are packed in the end, a lower limit adds little to the cost.
   const std::size_t fifth_bytes = context_.memory_budget_bytes / 5;
   const bool has_recent_pressure =
       context_.get_running_time() < pressure_end_time_;
+  // Spilling costs CPU time, so only the excess is spilled. Once most readings
+  // are spilled in the end, a lower limit adds little to the cost.
   const std::size_t limit_bytes =
-      has_recent_pressure || reading_count * kBytesPerReading > 3 * fifth_bytes
+      has_recent_pressure || reading_count * kBytesPerReading > 6 * fifth_bytes
           ? fifth_bytes
           : 2 * fifth_bytes;
   const std::size_t estimated_bytes =
@@ -81,26 +81,32 @@ void TailMemory::pack_excess(
   // MemoryAccount. That slows every source but the one that commit waits for.
   // Its readings can fill the heap, so under heap pressure they are packed too.
   const bool packs_uncommitted =
-      estimated_bytes >
-      std::max(has_recent_pressure ? 0 : 4 * fifth_bytes, kMinUncommittedBytes);
+      is_large && get_unpacked_bytes(reading_count) > kMinUncommittedBytes &&
+      (has_recent_pressure || estimated_bytes > 4 * fifth_bytes);
   // A backlog unpacks the readings of all other sources in its interval.
   const bool is_packing_behind =
       get_unpacked_bytes(reading_count) > limit_bytes + fifth_bytes / 4;
+  // Packing is cheap while the readings are in the cache, and so is the reuse
+  // of their chunks. See journal/saturation.md.
+  const bool packs_early = reading_count * kBytesPerReading > fifth_bytes;
   std::size_t chunk_allowance =
-      is_large ? kMaxChunksPerStep *
-                     (has_recent_pressure && is_packing_behind ? 8 : 1)
-               : 0;
+      is_large || packs_early
+          ? kMaxChunksPerStep *
+                (has_recent_pressure && is_packing_behind ? 8 : 1)
+          : 0;
+  Storage* const storage = is_large ? find_spill_storage() : nullptr;
   // Admission does not slow the changes down, so packing must keep up with
   // them.
+  // They cost more than readings do, which are therefore spilled first.
   std::size_t weight_allowance =
-      is_large
+      is_large && (storage == nullptr ||
+                   estimated_bytes - total_size_.packed_bytes > limit_bytes)
           ? kFullChunkWeight *
                 (total_size_.history_bytes > limit_bytes + fifth_bytes / 2 ? 8
                                                                            : 1)
           : 0;
   const std::size_t min_chunk_bytes =
       std::max(kMinPackedChunkBytes, context_.memory_budget_bytes >> 14);
-  Storage* const storage = is_large ? find_spill_storage() : nullptr;
   std::size_t visited_count = 0;
   for (std::size_t step = 0;
        step < sizes_.size() && visited_count < kMaxLpsPerStep; ++step) {
@@ -108,8 +114,9 @@ void TailMemory::pack_excess(
     if (Segment* const tail = find_tail_(next_index_)) {
       ++visited_count;
       const auto packed = tail->readings.pack_through(
-          packs_uncommitted || is_being_copied(next_index_) ? kMaxTime
-                                                            : commit_time,
+          packs_uncommitted || (is_large && is_being_copied(next_index_))
+              ? kMaxTime
+              : commit_time,
           chunk_allowance, storage);
       tail->changes.pack_through(commit_time, min_chunk_bytes, weight_allowance,
                                  storage);
@@ -124,7 +131,7 @@ void TailMemory::pack_excess(
         size.packed_reading_count - previous.packed_reading_count;
     total_size_.packed_bytes += size.packed_bytes - previous.packed_bytes;
     total_size_.history_bytes += size.history_bytes - previous.history_bytes;
-    if (is_large && chunk_allowance == 0) break;
+    if ((is_large || packs_early) && chunk_allowance == 0) break;
     next_index_ = (next_index_ + 1) % sizes_.size();
   }
 }

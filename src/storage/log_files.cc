@@ -82,10 +82,11 @@ absl::Status LogFiles::open_end(RecordAddress end) {
 
 absl::Status LogFiles::append_durably(std::string_view bytes) {
   const std::uint64_t offset = end_.offset - buffer_.size();
-  buffer_.reserve(round_up_to_block(buffer_.size() + bytes.size()));
-  buffer_.insert(buffer_.end(), bytes.begin(), bytes.end());
-  const std::size_t size = buffer_.size();
+  const std::size_t size = buffer_.size() + bytes.size();
   buffer_.resize(round_up_to_block(size));
+  // With this allocator, insert copies one byte at a time.
+  std::copy(bytes.begin(), bytes.end(), buffer_.data() + size - bytes.size());
+  std::fill(buffer_.data() + size, buffer_.data() + buffer_.size(), '\0');
   TWINWARP_RETURN_IF_ERROR(
       write_range(file_, path_, offset, {buffer_.data(), buffer_.size()}));
   buffer_.resize(size);

@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <boost/align/aligned_allocator.hpp>
+#include <boost/core/noinit_adaptor.hpp>
 #include <cstdint>
 #include <filesystem>
 #include <string_view>
@@ -50,7 +51,8 @@ class LogFiles {
   RecordAddress end_;
   std::uint64_t capacity_ = kMaxFileSize;
   // The bytes from the last block boundary to end_.
-  std::vector<char, boost::alignment::aligned_allocator<char, kBlockSize>>
+  std::vector<char, boost::noinit_adaptor<
+                        boost::alignment::aligned_allocator<char, kBlockSize>>>
       buffer_;
   std::atomic<std::uint64_t> next_number_ = 0;
   // A file whose directory entry is durable.
