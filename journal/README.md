@@ -69,6 +69,7 @@ describes the code of its time. The [docs](../docs) describe the present.
 - [How a writer routes and retries](writer-failover.md)
 - [The cost of a reading](ingest-cost.md)
 - [Five machines near saturation](heavy-ingest.md)
+- [A saturated cluster](saturation.md)
 - [Refusing an event rate that the twin cannot sustain](event-rate-limit.md)
 - [Bounding the memory of the HTTP API](http-limits.md)
 

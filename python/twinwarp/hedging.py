@@ -16,6 +16,8 @@ _HEDGE_DELAYS_SECONDS = (0.025, 0.1)
 _HEDGE_SECONDS_PER_BYTE = 1e-6
 # For this long after a Retry-After, another node would only add load.
 _OVERLOAD_SECONDS = 5.0
+# A saturated cluster replaces a silent primary only after 1 s.
+_SATURATED_HEDGE_DELAY_SECONDS = 0.6
 _MIN_ATTEMPT_TIMEOUT_SECONDS = 0.5
 _MAX_ATTEMPT_TIMEOUT_SECONDS = 3.5
 
@@ -31,6 +33,7 @@ class HedgedSender:
         self._last_latency = 0.0
         self._mean_latency = 0.0
         self._overload_end_time = -math.inf
+        self._saturation_end_time = -math.inf
 
     def stop_threads(self) -> None:
         self._pool.stop_threads()
@@ -44,6 +47,9 @@ class HedgedSender:
         timeout: float,
     ) -> Any:
         """Like Transport.send_until_decided, which tries `urls` first."""
+        is_saturated = monotonic() < self._saturation_end_time
+        min_delay = _SATURATED_HEDGE_DELAY_SECONDS if is_saturated else 0.0
+        expected_latency = max(self._last_latency, min_delay)
         send_request = partial(
             self._transport.send_until_decided,
             "POST",
@@ -51,7 +57,7 @@ class HedgedSender:
             body,
             timeout=timeout,
             attempt_timeout=min(
-                max(_MIN_ATTEMPT_TIMEOUT_SECONDS, 3 * self._last_latency),
+                max(_MIN_ATTEMPT_TIMEOUT_SECONDS, 3 * expected_latency),
                 _MAX_ATTEMPT_TIMEOUT_SECONDS,
             ),
             preferred_urls=urls,
@@ -74,7 +80,7 @@ class HedgedSender:
 
         progress = start_branch()
         for delay in _HEDGE_DELAYS_SECONDS[: self._transport.get_url_count() - 1]:
-            delay = max(delay, 4 * self._mean_latency)
+            delay = max(delay, 4 * self._mean_latency, min_delay)
             delay += len(body) * _HEDGE_SECONDS_PER_BYTE
             if (
                 wait(branches, delay, FIRST_COMPLETED).done
@@ -92,4 +98,7 @@ class HedgedSender:
                 self._overload_end_time = monotonic() + _OVERLOAD_SECONDS
         self._last_latency = monotonic() - branches[winner][1]
         self._mean_latency += (self._last_latency - self._mean_latency) / 64
-        return winner.result()
+        response = winner.result()
+        if response.headers.get("Twinwarp-Saturated") == "true":
+            self._saturation_end_time = monotonic() + _OVERLOAD_SECONDS
+        return response

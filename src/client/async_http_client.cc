@@ -267,6 +267,7 @@ class AsyncHttpClient::Connection
                        .body = std::move(response.body()),
                        .retry_after = retry_seconds * kSecond,
                        .epoch = epoch,
+                       .is_saturated = response["Twinwarp-Saturated"] == "true",
                        .content_type = response[http::field::content_type]});
   }
 

@@ -34,6 +34,9 @@ constexpr Duration kHedgeDelayPerByte = kMicrosecond;
 // works would have answered it.
 constexpr Duration kOverloadDuration = 5 * kSecond;
 constexpr Duration kOverloadHedgeDelay = 3 * kSecond;
+// A saturated cluster replaces a silent primary only after 1 s. Before most of
+// that has passed, a copy is only more work for that primary.
+constexpr Duration kSaturatedHedgeDelay = 600 * kMillisecond;
 constexpr Duration kMaxRetryAfter = 5 * kSecond;
 constexpr std::size_t kMaxAttemptCount = 3;
 // A chain of standbys may be a cycle.
@@ -243,6 +246,10 @@ class ClusterClient::HedgedRequest final : public PendingRequest {
     const Duration latency = (SteadyClock::now() - attempt.start_time).count();
     client_.smoothed_latency_ += (latency - client_.smoothed_latency_) / 64;
     client_.record_decision(attempt.endpoint);
+    if (response.ok() && response->is_saturated) {
+      client_.saturation_end_time_ =
+          SteadyClock::now() + nanoseconds(kOverloadDuration);
+    }
     // While the whole cluster waits, a delay says nothing about one node.
     for (const Attempt& other : attempts_) {
       if (other.start_time < attempt.start_time)
@@ -343,10 +350,10 @@ void ClusterClient::finish_released_attempt(
 }
 
 Duration ClusterClient::get_hedge_delay(Duration min_delay) const {
-  return std::max(min_delay,
-                  SteadyClock::now() < overload_end_time_
-                      ? kOverloadHedgeDelay
-                      : std::min(4 * smoothed_latency_, kMaxHedgeDelay));
+  const SteadyClock::time_point now = SteadyClock::now();
+  return std::max({min_delay, std::min(4 * smoothed_latency_, kMaxHedgeDelay),
+                   now < saturation_end_time_ ? kSaturatedHedgeDelay : 0,
+                   now < overload_end_time_ ? kOverloadHedgeDelay : 0});
 }
 
 ClusterClient::Endpoint ClusterClient::add_endpoint(const std::string& url) {

@@ -169,6 +169,7 @@ class ClusterClient {
   std::uint64_t retry_count_ = 0;
   absl::Status last_error_;
   SteadyClock::time_point overload_end_time_;
+  SteadyClock::time_point saturation_end_time_;
   SteadyClock::time_point routing_time_;
   boost::asio::steady_timer maintenance_timer_;
   std::unique_ptr<PendingRequest> routing_request_;

@@ -31,6 +31,8 @@ struct ClientResponse {
   Duration retry_after = 0;
   // 0 without a Twinwarp-Epoch header.
   std::uint64_t epoch = 0;
+  // The header Twinwarp-Saturated is "true".
+  bool is_saturated = false;
   std::string content_type;
 };
 

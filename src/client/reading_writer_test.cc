@@ -72,6 +72,7 @@ class MockNode {
                          std::to_string(answer->retry_after / kSecond));
           }
           response.set("Twinwarp-Epoch", std::to_string(answer->epoch));
+          if (answer->is_saturated) response.set("Twinwarp-Saturated", "true");
           response.prepare_payload();
           http::write(connection.socket, response, error);
           read_request(connection);
@@ -138,7 +139,8 @@ class ReadingWriterTest : public testing::Test {
     const json result = {{"accepted", body["readings"].size()},
                          {"duplicates", 0},
                          {"refused", json::array()}};
-    return ClientResponse{200, result.dump(), 0, placement["epoch"]};
+    return ClientResponse{200, result.dump(), 0, placement["epoch"],
+                          is_saturated};
   }
 
   // Adds the times 1 to `count` in random order, and flushes them.
@@ -168,6 +170,7 @@ class ReadingWriterTest : public testing::Test {
   json placement = {
       {"epoch", 2}, {"lp_primaries", {0, 1}}, {"lp_standbys", {1, 0}}};
   Duration retry_after = 0;
+  bool is_saturated = false;
   std::size_t max_body_bytes = 16 << 20;
   std::vector<std::string> copy_headers;
   json last_answered_body;
@@ -299,6 +302,13 @@ TEST_F(ReadingWriterTest, AnOverdueRoundDoesNotDelayTheNextWatermark) {
   EXPECT_EQ(decided_count, 0);
   // The writer ignores that response, and so would not report its resends.
   EXPECT_FALSE(last_answered_body.contains("resend_late"));
+}
+
+TEST_F(ReadingWriterTest, ASaturatedClusterGetsCopiesOnlyAfter600Ms) {
+  is_saturated = true;
+  choose_status = [](int /*node*/) { return 200; };
+  ASSERT_TRUE(write_readings(2).ok());
+  EXPECT_GE(client->get_standby_delay(), 600 * kMillisecond);
 }
 
 TEST_F(ReadingWriterTest, WatermarkNeverPassesAnUndeliveredReading) {

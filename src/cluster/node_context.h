@@ -157,6 +157,7 @@ struct NodeContext {
   ModelStore& models;
   // See TwinNodeOptions.
   const std::vector<std::string> configured_zones = {};
+  const std::uint32_t core_count = 1;
   const VoterSet voters{genesis};
   mutable std::uint32_t member_count = genesis.node_count();
 };

@@ -22,7 +22,7 @@ class TimeoutBackoff {
         std::min(setting / kMaxUnscaledMemberCount, kMaxTimeoutPerMember) *
             member_count_);
     return std::max({std::min(get_busy_timeout(minimum), kMaxFactor * minimum),
-                     get_engine_start_timeout()});
+                     get_engine_start_timeout(), get_saturation_timeout()});
   }
 
   // The silence after which a takeover costs less than waiting. It is shortest
@@ -33,6 +33,7 @@ class TimeoutBackoff {
     const Duration minimum = has_demoted_member_ ? setting / 3 : setting;
     return std::max({get_busy_timeout(minimum) / 2,
                      get_engine_start_timeout() / 2,
+                     get_saturation_timeout() / 2,
                      kTakeoverFactor * median_recovery_duration_});
   }
   // See Member.is_demoted.
@@ -56,6 +57,8 @@ class TimeoutBackoff {
     commit_time_ = commit_time;
     backlog_ = backlog;
     epoch_start_time_ = now_;
+    // No reading is admitted during a recovery.
+    if (is_saturated()) record_saturation();
   }
   void record_activation() {
     previous_recovery_duration_ =
@@ -80,6 +83,11 @@ class TimeoutBackoff {
     // The backlog does not grow while commit stalls, which a failure causes.
     backlog_ = std::min(backlog_, backlog);
   }
+
+  // A wave says that a primary is saturated.
+  void record_saturation() { saturation_end_time_ = now_ + kSaturationWindow; }
+  // Whether a takeover, or a copy of a request, may overload the cluster.
+  bool is_saturated() const { return now_ < saturation_end_time_; }
 
   // The CPU time between two ticks is about that of the longest task.
   void record_tick(Time now, Duration cpu_time) {
@@ -120,6 +128,10 @@ class TimeoutBackoff {
   // About twice the longest such task; see journal/failover.md.
   static constexpr Duration kEngineStartTimeoutPerObject = 10 * kMicrosecond;
   static constexpr int kStartingCommitCount = 2;
+  // A takeover then costs more than a second. See journal/saturation.md.
+  static constexpr Duration kSaturatedTimeout = 2 * kSecond;
+  // The load dips while commit stalls.
+  static constexpr Duration kSaturationWindow = 5 * kSecond;
 
   // At least `minimum`, and without an upper limit.
   Duration get_busy_timeout(Duration minimum) const {
@@ -127,6 +139,9 @@ class TimeoutBackoff {
         {backlog_ / 2, minimum * (1 + failed_epoch_count_),
          kRecoveryFactor * get_recovery_duration(),
          kTaskFactor * std::max(get_task_duration(), cluster_task_duration_)});
+  }
+  Duration get_saturation_timeout() const {
+    return is_saturated() ? kSaturatedTimeout : 0;
   }
   Duration get_engine_start_timeout() const {
     return is_engine_starting() ? engine_start_timeout_ : 0;
@@ -156,6 +171,7 @@ class TimeoutBackoff {
                                                       kHour};
   Duration median_recovery_duration_ = kHour;
   bool has_demoted_member_ = false;
+  Time saturation_end_time_ = kMinTime;
   Duration engine_start_timeout_ = 0;
   // Since the start of the epoch.
   int commit_count_ = 0;

@@ -411,6 +411,7 @@ void CommitDriver::start_wave(std::optional<Time> bulk_split_time) {
                              close_time_ - final_time_ <= kSlowBacklog);
   }
   if (const auto& flow = flow_.get_directive()) *wave.mutable_flow() = *flow;
+  wave.set_is_saturated(report_ && report_->flow().is_saturated());
   if (wave_number_ == 1) {
     for (std::string& source : sources_.get_holders())
       wave.add_holding_sources(std::move(source));

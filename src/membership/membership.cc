@@ -29,6 +29,13 @@ constexpr Duration kLongSuspension = 3 * kSecond;
 constexpr Duration kAccusationLifetime = 3 * kSecond;
 // No probe shows that a node has a route to its peers again.
 constexpr Duration kDisconnectionQuarantine = 30 * kSecond;
+// The substitutes of a demoted node cannot keep up in a saturated cluster.
+constexpr Duration kSaturatedDemotionDuration = 2 * kSecond;
+
+Duration get_demotion_duration(const NodeContext& context) {
+  return context.backoff.is_saturated() ? kSaturatedDemotionDuration
+                                        : kDemotionDuration;
+}
 
 }  // namespace
 
@@ -244,8 +251,12 @@ std::vector<pb::Member> Membership::finish_health_check(
     member.clear_continued_term();
     member.set_is_silent(silent.contains(index));
     // An epoch shortly before the end saves one at the end.
-    member.set_is_demoted(now - node.demotion_time < kDemotionDuration * 5 / 6);
+    member.set_is_demoted(now - node.demotion_time <
+                          get_demotion_duration(context_) * 5 / 6);
     *member.mutable_load() = node.load;
+    // No quieter node has the capacity for more LPs.
+    if (context_.backoff.is_saturated())
+      member.mutable_load()->clear_stall_milliseconds();
     node.is_drained = state == pb::Member::DRAINED;
     node.report.clear_suspects();
   }
@@ -279,7 +290,8 @@ bool Membership::needs_new_epoch(const pb::Configuration& current,
           std::max(demotion_time, nodes_.at(member.index()).demotion_time);
   }
   return demotion_time != kMinTime &&
-         context_.get_running_time() - demotion_time >= kDemotionDuration;
+         context_.get_running_time() - demotion_time >=
+             get_demotion_duration(context_);
 }
 
 bool Membership::is_change_forced(const pb::Configuration& current,
@@ -553,9 +565,12 @@ Duration Membership::get_absence_timeout() const {
                                             context_.voters.size());
 }
 
-// To wait, or a second epoch, would cost more than a needless demotion.
+// To wait, or a second epoch, would cost more than a needless demotion, unless
+// the cluster is saturated.
 std::set<NodeIndex> Membership::list_demoted_suspects() const {
-  return detector_.list_silent_nodes(context_.get_heartbeat_interval());
+  return detector_.list_silent_nodes(context_.backoff.is_saturated()
+                                         ? context_.get_silence_timeout()
+                                         : context_.get_heartbeat_interval());
 }
 
 void Membership::evict_node(NodeIndex index) {

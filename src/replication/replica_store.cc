@@ -226,7 +226,9 @@ void ReplicaStore::log_tail(LpIndex lp) {
   pb::Reset& reset = *record_.add_entries()->mutable_reset();
   reset = replica.describe_state(lp);
   reset.mutable_spans()->Add(replica.spans.begin(), replica.spans.end());
-  compress_checkpoint(replica.tail, kDefaultCompressionLevel);
+  compress_checkpoint(replica.tail, context_.backoff.is_saturated()
+                                        ? kFastCompressionLevel
+                                        : kDefaultCompressionLevel);
   reset.set_tail(encode_segment(replica.tail, kMaxTime));
 }
 

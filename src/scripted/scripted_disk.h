@@ -26,6 +26,7 @@ class ScriptedDisk : public Storage {
   DiskSpace get_space() override {
     return {.free_bytes = is_full ? 0 : free_bytes, .total_bytes = total_bytes};
   }
+  bool is_pacing() const override { return is_ingest_heavy; }
 
   // Makes the writes so far durable, unless is_stalled.
   void sync_writes();
@@ -41,6 +42,7 @@ class ScriptedDisk : public Storage {
   bool is_full = false;
   std::uint64_t free_bytes = kSizeBytes;
   std::uint64_t total_bytes = kSizeBytes;
+  bool is_ingest_heavy = false;
   // Sealed segments read as absent.
   bool hides_segments = false;
 

@@ -61,6 +61,7 @@ void EpochSession::handle_directive(const pb::Directive& directive) {
   context_.backoff.record_wave(directive.commit_time(),
                                wave.limiting_source().empty() ? backlog : 0,
                                directive.task_duration());
+  if (wave.is_saturated()) context_.backoff.record_saturation();
   if (actions.activates_epoch) {
     state_.tree.record_activation();
     context_.backoff.record_activation();

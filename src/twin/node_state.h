@@ -7,6 +7,7 @@
 #include "cluster/cluster_view.h"
 #include "commit/tree_relay.h"
 #include "flow/memory_account.h"
+#include "flow/saturation_meter.h"
 #include "history/compactor.h"
 #include "history/scrubber.h"
 #include "history/segment_store.h"
@@ -41,7 +42,8 @@ struct NodeState {
         connector(context),
         quorum(context),
         zone_risks(context),
-        stalls(context.clock) {}
+        stalls(context.clock),
+        saturation(context.core_count) {}
 
   ClusterView view;
   ClusterClock clock;
@@ -65,6 +67,7 @@ struct NodeState {
   QuorumMonitor quorum;
   ZoneRiskMonitor zone_risks;
   StallMeter stalls;
+  SaturationMeter saturation;
 };
 
 }  // namespace twinwarp

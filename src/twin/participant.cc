@@ -36,8 +36,10 @@ Participant::Participant(const NodeContext& context, NodeState& state,
 
 void Participant::tick() {
   state_.stalls.record_tick();
-  context_.backoff.record_tick(context_.get_running_time(),
-                               context_.clock.get_cpu_time());
+  const Duration cpu_time = context_.clock.get_cpu_time();
+  context_.backoff.record_tick(context_.get_running_time(), cpu_time);
+  state_.saturation.record_tick(context_.get_running_time(), cpu_time,
+                                statistics_.admitted_reading_count);
   context_.backoff.set_cluster_size(context_.model.object_lps.size(),
                                     context_.get_member_count());
   context_.messenger.set_silent_link_timeout(
@@ -88,6 +90,7 @@ NodeStatistics Participant::get_statistics() const {
   statistics.unsealed_reading_count = state_.replicas.get_reading_count();
   statistics.commit_point = state_.view.readable_time;
   statistics.failure_timeout = context_.get_failure_timeout();
+  statistics.is_saturated = context_.backoff.is_saturated();
   // Peers also answer while no quorum exists, but waves stop.
   statistics.is_ready =
       state_.view.is_connected &&

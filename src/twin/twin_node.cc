@@ -122,6 +122,12 @@ class TwinNode::Implementation {
     }
     flush_deadline_ = kMaxTime;
     if (twin_) twin_->flush_buffers();
+    // In a saturated cluster, packets cost more than the wait for them.
+    constexpr Duration kMinSendInterval = 6 * kMillisecond;
+    if (backoff_.is_saturated() && storage_.is_pacing() &&
+        now - send_time_ < kMinSendInterval)
+      return messenger_.flush_peer(options_.index);
+    send_time_ = now;
     messenger_.flush_messages();
   }
 
@@ -178,7 +184,8 @@ class TwinNode::Implementation {
         std::move(self), options_.node_count, options_.memory_budget_bytes,
         options_.block_source_bytes, options_.has_unbounded_optimism, genesis_,
         models_.get_newest_model(), clock_, network_, storage_, messenger_,
-        tasks_, backoff_, versions_, models_, options_.configured_zones});
+        tasks_, backoff_, versions_, models_, options_.configured_zones,
+        options_.core_count});
     if (genesis_.node_count() == 1) versions_.upgrade_format();
     messenger_.set_cluster_id(genesis_.cluster_id());
     network_.get_disk_owners().set_local_disk(genesis_.cluster_id(), disk_id_);
@@ -205,6 +212,7 @@ class TwinNode::Implementation {
   std::uint64_t disk_id_ = 0;
   bool is_replaced_ = false;
   Time flush_deadline_ = kMaxTime;
+  Time send_time_ = kInfinitePast;
   std::optional<NodeContext> context_;
   std::optional<LiveTwin> twin_;
 };

@@ -27,6 +27,8 @@ struct TwinNodeOptions {
   bool is_tiebreaker = false;
   // Of all nodes in this node's configuration file, by index.
   std::vector<std::string> configured_zones = {};
+  // Of the machine.
+  std::uint32_t core_count = 1;
   // For the whole process; the live twin uses at most half.
   std::size_t memory_budget_bytes = std::size_t{512} << 20;
   // The size of the sealed segments that are compacted into one block.

@@ -56,6 +56,8 @@ struct NodeStatistics {
   // Whether this node takes part in an activated epoch.
   bool is_ready = false;
   bool is_in_bulk_step = false;
+  // See TimeoutBackoff::is_saturated.
+  bool is_saturated = false;
 };
 
 // What higher layers store on the voters.

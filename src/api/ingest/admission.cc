@@ -383,6 +383,8 @@ void ReadingAdmission::handle_request(IngestRequest request,
                   response.headers.emplace_back(
                       "Twinwarp-Epoch",
                       std::to_string(service_.get_configuration().epoch()));
+                  if (service_.get_statistics().is_saturated)
+                    response.headers.emplace_back("Twinwarp-Saturated", "true");
                   responder.send_response(std::move(response));
                 });
           }));

@@ -23,6 +23,8 @@ class MockHandler(BaseHTTPRequestHandler):
     def send_json(self, status, body):
         self.send_response(status)
         self.send_header("Twinwarp-Epoch", self.server.catalog["epoch"])
+        if self.server.catalog.get("is_saturated"):
+            self.send_header("Twinwarp-Saturated", "true")
         self.end_headers()
         self.wfile.write(json.dumps(body).encode())
 
@@ -149,6 +151,18 @@ def test_standby_gets_the_request_of_a_paused_primary(nodes, monkeypatch, thread
         writer.flush()
 
         assert [x["value"] for x in list_readings(nodes)] == [1]
+
+
+def test_saturated_cluster_gets_a_copy_only_after_600_ms(nodes, monkeypatch):
+    monkeypatch.setattr(twinwarp.hedging, "_OVERLOAD_SECONDS", 600)
+    nodes[0].catalog["is_saturated"] = True
+    with create_writer(nodes, flush_interval=600) as writer:
+        pause_node(nodes[0], "/v1/readings")
+        start_time = time.monotonic()
+        writer.write("s", 1)
+        writer.flush()
+
+        assert time.monotonic() - start_time >= 0.6
 
 
 def test_new_epoch_in_a_response_refreshes_the_routing(nodes, monkeypatch):
