@@ -79,7 +79,7 @@ struct Machine : Clock {
     return now + monotonic_clock_error;
   }
   Duration get_cpu_time() const override {
-    return processor ? processor->get_cpu_time() : 0;
+    return processor && is_processor_time_own ? processor->get_cpu_time() : 0;
   }
 
   const Time& now;
@@ -94,6 +94,8 @@ struct Machine : Clock {
   int set_aside_count = 0;
   // Without it, the machine is infinitely fast.
   std::unique_ptr<ProcessorModel> processor;
+  // Otherwise the node waits for that time, as for the kernel's packet work.
+  bool is_processor_time_own = true;
   ScriptedDisk disk;
   ScriptedNetwork::Port port;
   // At most one of them is set.

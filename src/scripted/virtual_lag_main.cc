@@ -1,5 +1,6 @@
 // Runs a ReferenceLoad in virtual time, for bench/virtual_lag.py. The input has
-// the number of nodes, and then lines `MILLISECOND ACTION NODE` in time order,
+// the number of nodes, 1 for machines with one core in three zones or else 0,
+// and then lines `MILLISECOND ACTION NODE` in time order,
 // in which node -1 is the coordinator at the start of a fault. The output has
 // the lag in ms and the epoch for each millisecond.
 
@@ -58,14 +59,23 @@ class FaultPlayer {
 
 void run_schedule() {
   ClusterOptions options{.lps_per_node = 2};
-  std::cin >> options.node_count;
+  bool has_finite_cores = false;
+  std::cin >> options.node_count >> has_finite_cores;
+  if (has_finite_cores) {
+    options.lps_per_node = 5;
+    options.voter_code_slowdown = options.member_code_slowdown = 0;
+    for (NodeIndex node = 0; node < options.node_count; ++node)
+      options.zones.push_back(std::to_string(node % 3));
+  }
   options.settings.set_lateness(0);
   ScriptedCluster cluster(options);
   cluster.start_nodes(cluster.list_nodes());
   // A hop then takes 2 ms, as between loaded machines with one core.
-  for (const NodeIndex node : cluster.list_nodes())
+  for (const NodeIndex node : cluster.list_nodes()) {
     cluster.get_network().delay_messages(node, 1);
-  cluster.run_for(kSecond);
+    cluster.get_machine(node).is_processor_time_own = false;
+  }
+  cluster.run_for((has_finite_cores ? 3 : 1) * kSecond);
   ReferenceLoad load(cluster);
   FaultPlayer player(cluster, load);
   int step = 0;
