@@ -13,6 +13,7 @@ describes the code of its time. The [docs](../docs) describe the present.
 - [The new protocol on many machines](tail-tolerance-machines.md)
 - [Commit in one wave, on history that is written ahead](write-ahead-commit.md)
 - [Where the time goes](where-the-time-goes.md)
+- [The tail of the lag on 80 machines](lag-tail.md)
 - [Where the commit lag went at af517d9](commit-trace.md)
 - [The tail of the large plant's lag](large-plant-lag.md)
 - [Reading the commit point, and writing the register](commit-read.md)

@@ -83,5 +83,5 @@ a9ac823f has the setting `takeover_timeout`, which chose between the designs. It
 
 ## What is left
 
-The target is missed on 80 machines. What remains there is the cost of any epoch for all nodes: two configurations to parse, interrupted requests, and new grants from every primary.
+[Later work](lag-tail.md) changed the timeout again. The target is missed on 80 machines. What remains there is the cost of any epoch for all nodes: two configurations to parse, interrupted requests, and new grants from every primary.
 A change of the coordinator still restarts all terms, and so does one whose ballot needs a poll.
