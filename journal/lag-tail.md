@@ -35,7 +35,7 @@ Two other sets then ran the code as built. Their hosts took 6 to 8% of the media
 | Design | Lag p50/p95/p99, ms | Epochs | What-if wait p50, s |
 |---|---|---|---|
 | **As built** | 206/383/509; 217/351/449 | 106; 103 | 15.9; 10.3 |
-| And the direct directive, LPs that stay with substitutes, and at most two noisy nodes relieved in an epoch | 204/405/608; 202/347/468 | 155; 112 | 18.7; 8.8 |
+| And the direct directive, LPs that stay with substitutes, and moves from at most two noisy nodes in an epoch | 204/405/608; 202/347/468 | 155; 112 | 18.7; 8.8 |
 
 **The aim is missed.** On machines, only the zone rule and the control nodes have shown a gain of their own; the other changes rest on the model and the traces.
 Whether they lengthen the planners' waits is not known: a node with three shares has less time for a what-if.
