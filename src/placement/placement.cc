@@ -128,9 +128,12 @@ void place_on_ring(const std::vector<NodeIndex>& active,
 // Completes next.lps, given their homes. The home backups ignore evictions, so
 // a node that returns gets the LPs whose history it has.
 void place_in_zones(const pb::Configuration& previous,
-                    const std::vector<NodeIndex>& candidates,
+                    std::vector<NodeIndex> candidates,
                     const std::vector<NodeIndex>& active,
                     std::uint32_t replica_count, pb::Configuration& next) {
+  // The substitute of a dedicated node could be in the other replicas' zone.
+  erase_dedicated_nodes(next, next.lps_size(), kMaxSharedMemberCount,
+                        candidates);
   std::vector<ReplicaGroup> groups;
   for (const pb::LpPlacement& placement : next.lps())
     groups.push_back({placement.home(), {placement.home()}, 1});
@@ -149,8 +152,10 @@ void place_in_zones(const pb::Configuration& previous,
 
   for (int lp = 0; lp < next.lps_size(); ++lp) {
     std::vector<NodeIndex>& nodes = groups[lp].nodes;
-    next.mutable_lps(lp)->mutable_home_backups()->Assign(nodes.begin() + 1,
-                                                         nodes.end());
+    pb::LpPlacement& placement = *next.mutable_lps(lp);
+    for (const NodeIndex node : nodes) {
+      if (node != placement.home()) placement.add_home_backups(node);
+    }
     groups[lp].pinned_count = nodes.size();
     if (!previous.lps().empty())
       std::ranges::copy(previous.lps(lp).replicas(), std::back_inserter(nodes));
@@ -284,7 +289,8 @@ void place_lps(const pb::Configuration& previous,
   if (create_zone_map(next).empty()) {
     place_on_ring(active, replica_count, next);
   } else {
-    place_in_zones(previous, candidates, active, replica_count, next);
+    place_in_zones(previous, std::move(candidates), active, replica_count,
+                   next);
   }
   // A move between two substitutes of a home node would gain nothing.
   for (LpIndex lp = 0; std::cmp_less(lp, previous.lps_size()); ++lp) {

@@ -224,6 +224,24 @@ TEST(ZonesTest, TheOtherNodesShareTheReplicasOfDedicatedControlNodes) {
   EXPECT_LE(find_max_lp_count(degraded, list_replica_lps), 24);
 }
 
+TEST(ZonesTest, DedicatedControlNodesLeaveNoLpInOneOfUnevenZones) {
+  for (const std::vector<std::size_t>& sizes :
+       {std::vector<std::size_t>{49, 13, 1}, {51, 6, 6}, {70, 9, 1}}) {
+    std::string layout = create_layout(sizes);
+    SCOPED_TRACE(layout);
+    pb::Configuration grown = place_layout(layout);
+    layout += 'a';
+    grown = place_layout(layout, grown);
+    for (const pb::Configuration& healthy : {grown, place_layout(layout)}) {
+      EXPECT_EQ(find_min_zone_count(healthy), 2);
+      const pb::Configuration degraded =
+          place_layout(layout, healthy, create_zone_map(healthy).at("b"));
+      EXPECT_EQ(count_moved_replicas(healthy, place_layout(layout, degraded)),
+                0);
+    }
+  }
+}
+
 TEST(ZonesTest, AnyHistoryEndsInAStablePlacementOverTwoZones) {
   // NOLINTNEXTLINE(cert-msc51-cpp,cert-msc32-c)
   std::mt19937 random(1);
