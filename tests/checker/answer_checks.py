@@ -12,6 +12,7 @@ from checker.history import History
 from checker.plant_edits import get_base_name
 from checker.record import SENSOR_INDEXES_KEY, Exchange, Record, is_digested_query
 from checker.revisions import Revisions
+from harness.client import NO_RESPONSE
 from local_cluster import parse_time
 
 
@@ -131,13 +132,24 @@ def check_scenarios(record: Record) -> Iterator[str]:
     """An accepted what-if must finish, with a result that its request fixes."""
     exchanges = record.select_exchanges("GET", "/v1/scenarios/")
     last_answers = {exchange.path: exchange.response for exchange in exchanges}
+    audit_answers = defaultdict(list)
+    for exchange in exchanges:
+        if exchange.client == "audit" and exchange.status not in (NO_RESPONSE, 503):
+            audit_answers[exchange.path].append(exchange.response)
     first_results: dict[str, Any] = {}
     for submission in record.select_exchanges("POST", "/v1/scenarios", 202):
-        answer = last_answers[f"/v1/scenarios/{submission.response['id']}"]
+        path = f"/v1/scenarios/{submission.response['id']}"
         request = json.dumps(submission.request)
-        if answer.get("status") != "done":
-            yield f"the what-if of {submission} ended as {answer}"
-        elif first_results.setdefault(request, answer["result"]) != answer["result"]:
+        answers = audit_answers[path] or [last_answers[path]]
+        unfinished = [x for x in answers if x.get("status") != "done"]
+        if unfinished:
+            yield f"the what-if of {submission} ended as {unfinished[0]}"
+        elif any(x["result"] != answers[0]["result"] for x in answers):
+            yield f"the what-if of {submission} has different results on two nodes"
+        elif (
+            first_results.setdefault(request, answers[0]["result"])
+            != answers[0]["result"]
+        ):
             yield f"the what-if of {submission} has another result than its twin"
 
 

@@ -49,7 +49,8 @@ class Audit:
         earliest_time: int,
         timeout: float = DEFAULT_AUDIT_TIMEOUT,
     ) -> None:
-        self._pool = RequestPool(_list_existing_nodes(deployment.endpoints), timeout)
+        self._nodes = _list_existing_nodes(deployment.endpoints)
+        self._pool = RequestPool(self._nodes, timeout)
         self._deployment = deployment
         self._endpoints = deployment.endpoints
         self._recorder = recorder
@@ -105,8 +106,12 @@ class Audit:
         timeout = min(_SCENARIO_TIMEOUT, self._pool.get_remaining_time())
         with contextlib.suppress(TimeoutError):
             wait_until(have_all_ended, timeout)
-        for path in paths:
-            self._client.send_until_decided("GET", path)
+        # The pool's deadline may have passed during that wait.
+        RequestPool(self._nodes, _SCENARIO_TIMEOUT).run_on_several_nodes(
+            partial(RecordingClient, "audit", self._recorder, self._endpoints),
+            lambda client, path: client.send_until_decided("GET", path).status,
+            paths,
+        )
 
     def export_revisions(self) -> None:
         if len(self._revision_times) == 1:

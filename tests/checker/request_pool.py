@@ -7,6 +7,8 @@ from typing import Callable, Sequence, TypeVar
 
 from harness.client import Client
 
+_MAX_COMPARED_NODE_COUNT = 9
+
 Result = TypeVar("Result")
 
 
@@ -21,6 +23,17 @@ class RequestPool:
 
     def get_remaining_time(self) -> float:
         return max(0, self._deadline - time.monotonic())
+
+    def run_on_several_nodes(
+        self,
+        create_client: Callable[[], Client],
+        send_request: Callable[[Client, str], Result],
+        arguments: Sequence[str],
+    ) -> list[Result]:
+        """Sends each request to all nodes, or to a sample that rotates over them."""
+        count = min(len(self._nodes), _MAX_COMPARED_NODE_COUNT)
+        repetitions = [x for x in arguments for _ in range(count)]
+        return self.run_requests(create_client, send_request, repetitions, count)
 
     def run_requests(
         self,

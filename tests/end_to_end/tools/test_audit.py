@@ -1,6 +1,7 @@
 """The checker's audit is concurrent and bounded, and omits no request."""
 
 import threading
+from collections import Counter
 
 import pytest
 
@@ -28,6 +29,15 @@ def test_pool_asks_all_nodes_at_once_and_keeps_the_order():
         create_client, send_request, PATHS
     )
     assert results == [(index % NODE_COUNT, x) for index, x in enumerate(PATHS)]
+
+
+@pytest.mark.parametrize("node_count, expected_count", [(4, 4), (9, 9), (80, 9)])
+def test_pool_repeats_each_request_on_several_nodes(node_count, expected_count):
+    results = RequestPool(range(node_count), 600).run_on_several_nodes(
+        create_client, lambda client, path: (client.node, path), PATHS
+    )
+    assert Counter(x for _, x in set(results)) == dict.fromkeys(PATHS, expected_count)
+    assert {node for node, _ in results} == set(range(node_count))
 
 
 def test_pool_fails_after_its_timeout():

@@ -189,6 +189,25 @@ def test_rejects_corrupted_response(tmp_path, check, field, value):
 
 
 @pytest.mark.parametrize(
+    "status, fields, checks",
+    [
+        (200, {}, set()),
+        (503, {"status": None}, set()),
+        (200, {"result": {"jph": 61}}, {"P3 what-ifs"}),
+        (200, {"status": "running"}, {"P3 what-ifs"}),
+        (404, {"status": None}, {"P3 what-ifs", "HTTP statuses"}),
+    ],
+)
+def test_compares_a_what_if_between_nodes(tmp_path, status, fields, checks):
+    run, history = create_valid_run()
+    last = run.pop("result_x")
+    other = create_exchange(25, last.path, last.response | fields, status, node=1)
+    other.client = last.client = "audit"
+    run |= {"other_result": other, "last_result": last}
+    assert list_failed_checks(tmp_path, run, history) == checks
+
+
+@pytest.mark.parametrize(
     "checks, first_entries",
     [
         ({"P2 outcomes", "P3 last readings"}, []),
