@@ -117,6 +117,12 @@ def read_peak_memory_mib(process_id: int) -> int:
     return int(re.findall(r"VmHWM:\s*(\d+)", status)[0]) // 1024
 
 
+def read_cpu_seconds(process_id: int) -> float:
+    """Returns the user and system time of all threads."""
+    fields = Path(f"/proc/{process_id}/stat").read_text().rpartition(")")[2].split()
+    return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
+
+
 class LocalCluster:
     """A cluster under `directory`, run by `twinwarp cluster up`."""
 

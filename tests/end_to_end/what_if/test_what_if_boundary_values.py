@@ -2,6 +2,7 @@
 
 import itertools
 import json
+import math
 import time
 from urllib.parse import quote, urlencode
 
@@ -13,9 +14,9 @@ from end_to_end.known_issues.plants import (
     create_plant,
     create_station,
 )
-from local_cluster import REPOSITORY, wait_until
+from local_cluster import REPOSITORY, read_cpu_seconds, wait_until
 from support.api_contract import ApiClient, list_operations, resolve_reference
-from support.what_if_support import run_scenario
+from support.what_if_support import submit_scenario, wait_for_scenario
 
 pytestmark = pytest.mark.idle_cores
 
@@ -172,9 +173,23 @@ def test_what_if_with_a_large_batching_buffer_finishes(start_cluster):
     line = create_line(create_buffer("store", 5), create_station("booth", "60s"))
     plant = create_plant(line)
     api = ApiClient(start_cluster("--forecast-horizon=0s", plant=plant, node_count=1))
-    change = {"object": "store", "set": {"capacity": 1_000_000, "batch_size": 5}}
+    process_id = api.cluster.nodes[0]["process_group"]
 
-    # It takes seconds; a search of the buffer at each arrival takes over a minute.
-    scenario = run_scenario(api, horizon="1h", changes=[change])
+    def measure_cpu_seconds(limit, **parameters):
+        initial_seconds = read_cpu_seconds(process_id)
+        change = {"object": "store", "set": {"capacity": 1_000_000, **parameters}}
+        path = submit_scenario(api, horizon="1h", changes=[change])
 
-    assert scenario["result"]["replication_count"] == 1
+        def has_ended():
+            status = api.cluster.get_json(path)["status"]
+            assert read_cpu_seconds(process_id) - initial_seconds < limit
+            return status not in ("queued", "running")
+
+        wait_until(has_ended, 300, 0.5)
+        assert wait_for_scenario(api, path)["result"]["replication_count"] == 1
+        return read_cpu_seconds(process_id) - initial_seconds
+
+    unbatched_seconds = measure_cpu_seconds(math.inf)
+
+    # A search of the buffer at each arrival takes over a minute of CPU time.
+    measure_cpu_seconds(10 + 5 * unbatched_seconds, batch_size=5)

@@ -22,16 +22,16 @@ def test_request_finishes_after_an_edit_has_enlarged_the_plant(start_cluster):
     # With this budget, two workers fit 27,962 objects.
     options = ("--forecast-horizon=0s", "--memory-budget=128MiB")
     api = ApiClient(start_cluster(*options, plant=create_parallel_lines(9300)))
-    request = {"at": "now", "horizon": "5m", "engine": "time_warp", "workers": 2}
-    path = submit_scenario(api, replications=12, **request)
+    request = {"at": "now", "horizon": "16h", "engine": "time_warp", "workers": 2}
+    # These take hours of CPU time, so most still wait at the edit.
+    path = submit_scenario(api, replications=200, **request)
 
     commit_request(api, "/v1/plant", create_parallel_lines(9400))
 
     scenario = wait_until_finished(api, path)
-    # Its runs may all have started before the edit.
-    if scenario["status"] != "done":
-        assert scenario["error"]["code"] == "too_large"
-        assert "no longer fits the cluster" in scenario["error"]["message"]
+    assert scenario["status"] == "failed"
+    assert scenario["error"]["code"] == "too_large"
+    assert "no longer fits the cluster" in scenario["error"]["message"]
 
 
 def test_cancelled_study_keeps_the_result_that_a_client_has_read(start_cluster):
