@@ -2,7 +2,6 @@
 
 - **Found by** an independent model-run test. After an edit added 200 objects, a what-if with two `workers` stayed queued, and so did another planner's.
 - **Cause.** Runs are sized by the newest revision. A request that did not fit was taken to wait for lost nodes, and the idle ones were kept for it.
-- **Fix.** Such a request keeps no nodes. It fails as `too_large` if it would not fit after the return of all nodes that are not drained.
+- **Fix.** Such a request keeps no nodes. It fails as `too_large` if it would not fit after the return of all nodes, [drained ones included](drain_fails_what_if.md).
 - **Cost.** Its own revision may still fit. Sizing each run by its revision would need that revision's model in the scheduler.
-  A drain counts as a removal, so it fails a request that needs the node even if `cluster undrain` follows; 436a7b59 waited for that.
-- **Test.** `test_request_finishes_after_an_edit_has_enlarged_the_plant`.
+- **Test.** `test_request_finishes_after_an_edit_has_enlarged_the_plant`. Its runs take hours, so some always wait at the edit.

@@ -6,10 +6,8 @@
 |---|---|---|---|
 | 1,800 concurrent trends of 10,000 steps took a node to 1.5 GiB. | Each allocated its points before it waited for its reservation. | It reserves the points and their text first. | 222 MiB |
 | Station KPIs always got 503 from about 33,000 rows. | Rows were JSON values of 4 kB, and the samples could not be reserved beside them. | A row becomes text when its step ends, and the request's reservation covers its samples. | 40,000 rows are answered |
-| One what-if with 1,800 changes of 1,000 stations took a node to 1.5 GiB. | Each run queued 1.8 million values, which admission did not count. | A what-if gets 429 if its values, at 320 bytes each, exceed a thread's share of the memory for runs and also the memory of its objects. | 429, and 235 MiB |
+| One what-if with 1,800 changes of 1,000 stations took a node to 1.5 GiB. | Each run queued 1.8 million values, which admission did not count. | A what-if gets 429 if its values, at 320 bytes each, exceed the memory for runs. [Each run reserves them](wide_what_if_is_refused.md). | 429, and 235 MiB |
 
-**Cost:** with the default budget and one scenario thread, a what-if sets at most about 630,000 values instead of 2,000,000.
-With four threads, the default on four or more cores, the limit is 157,000, or 225,000 on the reference plant. An independent model-run test got 429 there
-for 16 changes of all stations (331,200 values), which 436a7b59 ran within its budget. Accepting a single such run would need each run's values in `NodePool`.
+**Cost:** with the default budget, a what-if sets at most about 630,000 values instead of 2,000,000.
 
 **Not fixed:** validating the changes still builds their list without a reservation, which is the growth to 235 MiB.

@@ -199,6 +199,84 @@ TEST_F(ScenarioSchedulingTest, DistributedRunRestartsSoonAfterItStalls) {
   EXPECT_LT(environment_.get_time() - stall_time, 4 * kSecond);
 }
 
+// A Time Warp run fits the memory of six nodes, but not that of five.
+class AllNodesMemoryTest : public ScenarioFixture {
+ protected:
+  static constexpr std::uint32_t kNodeCount = 6;
+
+  AllNodesMemoryTest()
+      : ScenarioFixture({.node_count = kNodeCount,
+                         .lp_count = kNodeCount,
+                         .memory_budget_bytes = compute_budget_bytes(),
+                         .forecast_horizon = 0}) {}
+
+  static std::size_t compute_budget_bytes() {
+    Environment environment(0);
+    const std::size_t object_count =
+        create_plant_model(kNodeCount, environment.get_random())
+            .partitioned.object_lps.size();
+    const std::size_t worker_bytes =
+        (std::size_t{32} << 20) +
+        object_count * kRunBytesPerObject / kNodeCount;
+    return worker_bytes * 4 / 3 + 4;
+  }
+
+  void set_drained(bool is_drained) {
+    ASSERT_TRUE(
+        cluster_
+            .wait_for_result<bool>(
+                10 * kSecond, create_drain_request(kNodeCount - 1, is_drained))
+            .ok());
+  }
+};
+
+TEST_F(AllNodesMemoryTest, RequestWaitsForADrainedNode) {
+  set_task_intervals(kMinute);
+  pb::ScenarioRequest request = create_request();
+  request.set_engine(pb::ScenarioRequest::TIME_WARP);
+  request.set_replication_count(2);
+  const std::string id = submit_scenario(request);
+
+  set_drained(true);
+  set_task_intervals(0);
+  environment_.run_for(20 * kSecond);
+
+  ASSERT_EQ(list_worker_nodes(cluster_.find_newest_configuration()).size(),
+            kNodeCount - 1);
+  const pb::ScenarioRecord record =
+      wait_for_record(id, [](const auto&) { return true; });
+  ASSERT_EQ(record.state(), pb::ScenarioRecord::UNFINISHED) << record.error();
+  set_drained(false);
+  EXPECT_EQ(count_replications(wait_until_done(id)), 2);
+}
+
+// The declared value count leaves a node the memory for one run.
+TEST_F(ScenarioSchedulingTest, RunsWithManyChangeValuesDoNotShareANode) {
+  set_task_intervals(kSecond);
+  std::vector<std::string> ids;
+  for (int planner = 0; planner < 12; ++planner) {
+    pb::ScenarioRequest request = create_request();
+    request.set_planner(std::to_string(planner));
+    request.set_engine(pb::ScenarioRequest::SEQUENTIAL);
+    request.set_horizon(kHour);
+    request.set_sample_interval(kMinute);
+    request.set_change_value_count(400'000);
+    ids.push_back(submit_scenario(request));
+  }
+
+  for (int second = 0; second < 12; ++second) {
+    environment_.run_for(kSecond);
+    std::size_t started_count = 0;
+    for (const std::string& id : ids) {
+      const auto record = wait_for_record(id, [](const auto&) { return true; });
+      started_count += record.is_started() &&
+                       record.state() == pb::ScenarioRecord::UNFINISHED;
+    }
+    ASSERT_GT(started_count, 0);
+    ASSERT_LE(started_count, cluster_.get_node_count());
+  }
+}
+
 TEST_F(ScenarioSchedulingTest, PrecisionHasTheSameResultAfterAFailover) {
   pb::ScenarioRequest request = create_paired_request(200);
   request.mutable_precision()->set_kpi("job_count");

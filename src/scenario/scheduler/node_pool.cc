@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 #include "scenario/arithmetic.h"
 #include "scenario/context.h"
@@ -12,10 +13,20 @@
 #include "scenario/run/worker_grid.h"
 
 namespace twinwarp {
+namespace {
 
-std::size_t RunSizing::estimate_worker_bytes(std::size_t worker_count) const {
-  return object_count * kRunBytesPerObject / worker_count +
-         (worker_count > 1 ? speculation_budget_bytes : 0);
+// Each value is a reading in two lists and an event in the queue.
+constexpr std::size_t kRunBytesPerChangeValue = 320;
+
+}  // namespace
+
+std::size_t RunSizing::estimate_worker_bytes(
+    std::size_t worker_count, std::size_t change_value_count) const {
+  const std::size_t plant_bytes =
+      object_count * kRunBytesPerObject / worker_count +
+      (worker_count > 1 ? speculation_budget_bytes : 0);
+  return std::clamp(memory_budget_bytes, plant_bytes,
+                    plant_bytes + change_value_count * kRunBytesPerChangeValue);
 }
 
 NodePool::NodePool(const RunSizing& sizing, const RunCostModel& costs,
@@ -43,14 +54,25 @@ NodePool::NodePool(const RunSizing& sizing, const RunCostModel& costs,
   }
 }
 
-void NodePool::add_run(const std::vector<NodeIndex>& nodes, bool is_long) {
+void NodePool::add_run(const std::vector<NodeIndex>& nodes, bool is_long,
+                       std::size_t change_value_count) {
   for (const NodeIndex node : nodes) {
     const auto load = loads_.find(node);
     if (load == loads_.end()) continue;
     ++load->second.run_count;
     load->second.long_run_count += is_long ? 1 : 0;
-    load->second.memory_bytes += sizing_.estimate_worker_bytes(nodes.size());
+    const std::size_t worker_bytes =
+        sizing_.estimate_worker_bytes(nodes.size(), change_value_count);
+    load->second.memory_bytes += worker_bytes;
+    load->second.change_bytes +=
+        worker_bytes - sizing_.estimate_worker_bytes(nodes.size());
   }
+}
+
+void NodePool::extend_memory_budget(std::size_t size_bytes) {
+  sizing_.memory_budget_bytes += size_bytes;
+  for (auto& [node, load] : loads_)
+    load.memory_bytes -= std::exchange(load.change_bytes, 0);
 }
 
 void NodePool::penalize_busier_nodes(const NodePool& other, double factor) {
@@ -62,14 +84,8 @@ void NodePool::penalize_busier_nodes(const NodePool& other, double factor) {
 
 absl::StatusOr<WorkerRange> NodePool::get_worker_range(
     const pb::ScenarioRequest& request) const {
-  // Each value is a reading in two lists and an event in the queue.
-  constexpr std::size_t kRunBytesPerChangeValue = 320;
-  // Each thread may have such a run, unless their objects leave no room.
   const std::size_t max_value_count =
-      std::clamp(sizing_.estimate_worker_bytes(1),
-                 sizing_.memory_budget_bytes / sizing_.thread_count,
-                 sizing_.memory_budget_bytes) /
-      kRunBytesPerChangeValue;
+      sizing_.memory_budget_bytes / kRunBytesPerChangeValue;
   if (request.change_value_count() > max_value_count) {
     return absl::ResourceExhaustedError(fmt::format(
         "the changes set {} single values, and the memory budget allows {}; "
@@ -127,12 +143,14 @@ std::vector<NodeIndex> NodePool::select_idle_nodes(
   return nodes;
 }
 
-std::vector<NodeIndex> NodePool::list_idle_nodes() const {
+std::vector<NodeIndex> NodePool::list_idle_nodes(
+    std::size_t change_value_count) const {
+  const std::size_t worker_bytes =
+      sizing_.estimate_worker_bytes(1, change_value_count);
   std::vector<NodeIndex> nodes;
   for (const auto& [node, load] : loads_) {
     if (!load.is_spared && load.run_count < sizing_.thread_count &&
-        load.memory_bytes + sizing_.estimate_worker_bytes(1) <=
-            sizing_.memory_budget_bytes) {
+        load.memory_bytes + worker_bytes <= sizing_.memory_budget_bytes) {
       nodes.push_back(node);
     }
   }
@@ -140,13 +158,14 @@ std::vector<NodeIndex> NodePool::list_idle_nodes() const {
   return nodes;
 }
 
-std::vector<NodeIndex> NodePool::allocate_nodes(WorkerRange range,
-                                                std::size_t fair_count,
-                                                Sharing sharing) {
+std::vector<NodeIndex> NodePool::allocate_nodes(
+    WorkerRange range, std::size_t fair_count, Sharing sharing,
+    std::size_t change_value_count) {
   const std::size_t count =
       std::clamp(fair_count, range.minimum, range.maximum);
   const std::size_t least_count = std::max(range.minimum, (count + 1) / 2);
-  const std::size_t worker_bytes = sizing_.estimate_worker_bytes(least_count);
+  const std::size_t worker_bytes =
+      sizing_.estimate_worker_bytes(least_count, change_value_count);
   const bool uses_spared_nodes = range.minimum > max_group_regular_count_;
   std::vector<NodeIndex> nodes =
       select_nodes(count, worker_bytes, Sharing::kNever, uses_spared_nodes);
@@ -155,15 +174,16 @@ std::vector<NodeIndex> NodePool::allocate_nodes(WorkerRange range,
   }
   if (nodes.size() < least_count) return {};
   // Few workers can be slower than one, although many are faster.
-  const bool fits_one_node = loads_.at(nodes.front()).memory_bytes +
-                                 sizing_.estimate_worker_bytes(1) <=
-                             sizing_.memory_budget_bytes;
+  const bool fits_one_node =
+      loads_.at(nodes.front()).memory_bytes +
+          sizing_.estimate_worker_bytes(1, change_value_count) <=
+      sizing_.memory_budget_bytes;
   nodes.resize(range.minimum == 1 && fits_one_node &&
                        choose_worker_count(nodes, 1) == 1
                    ? 1
                    : choose_worker_count(nodes, least_count));
   std::ranges::sort(nodes);
-  add_run(nodes, /*is_long=*/false);
+  add_run(nodes, /*is_long=*/false, change_value_count);
   return nodes;
 }
 

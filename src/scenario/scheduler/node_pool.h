@@ -17,8 +17,10 @@ namespace twinwarp {
 
 // The capacity of each node, and the size of the plant.
 struct RunSizing {
-  // Returns the estimated memory of one worker.
-  std::size_t estimate_worker_bytes(std::size_t worker_count) const;
+  // Returns the estimated memory of one worker. Each has all the values of the
+  // request's changes, which reserve at most the rest of the budget.
+  std::size_t estimate_worker_bytes(std::size_t worker_count,
+                                    std::size_t change_value_count = 0) const;
 
   std::size_t object_count = 0;
   std::size_t lp_count = 0;
@@ -54,15 +56,15 @@ class NodePool {
            std::uint32_t cluster_node_count,
            const std::vector<NodeIndex>& spared_nodes = {});
 
-  void add_run(const std::vector<NodeIndex>& nodes, bool is_long);
+  void add_run(const std::vector<NodeIndex>& nodes, bool is_long,
+               std::size_t change_value_count = 0);
 
   // A node that has more runs in `other` is chosen as if it were `factor` times
   // slower.
   void penalize_busier_nodes(const NodePool& other, double factor);
 
-  void extend_memory_budget(std::size_t size_bytes) {
-    sizing_.memory_budget_bytes += size_bytes;
-  }
+  // Adds `size_bytes`, and on each node the memory of its runs' changes.
+  void extend_memory_budget(std::size_t size_bytes);
 
   std::size_t count_threads() const {
     return (loads_.size() - spared_count_) * sizing_.thread_count;
@@ -79,13 +81,14 @@ class NodePool {
 
   // Returns the nodes that have a thread and the memory for a run on one node,
   // the fastest first.
-  std::vector<NodeIndex> list_idle_nodes() const;
+  std::vector<NodeIndex> list_idle_nodes(
+      std::size_t change_value_count = 0) const;
 
   // Returns the nodes of a new run in increasing order, and adds it. Returns
   // none if the run should wait: if it would get under half of `fair_count`.
   std::vector<NodeIndex> allocate_nodes(WorkerRange range,
-                                        std::size_t fair_count,
-                                        Sharing sharing);
+                                        std::size_t fair_count, Sharing sharing,
+                                        std::size_t change_value_count = 0);
 
  private:
   struct Load {
@@ -95,6 +98,8 @@ class NodePool {
     std::size_t run_count = 0;
     std::size_t long_run_count = 0;
     std::size_t memory_bytes = 0;
+    // The part of memory_bytes for the values of changes.
+    std::size_t change_bytes = 0;
   };
 
   // Returns at most `count` nodes of one group, the fastest first.

@@ -280,6 +280,36 @@ TEST_F(NodePoolTest, SpreadsPlantThatExceedsOneNodesMemory) {
       absl::IsResourceExhausted(pool.get_worker_range(request).status()));
 }
 
+TEST_F(NodePoolTest, ReservesTheValuesOfEachRunsChanges) {
+  constexpr std::size_t kValueCount = 330'000;
+  NodePool pool = create_pool(1, 60'000);
+  EXPECT_THAT(pool.allocate_nodes({}, 1, Sharing::kAlways), SizeIs(1));
+  EXPECT_THAT(pool.allocate_nodes({}, 1, Sharing::kAlways, kValueCount),
+              IsEmpty());
+
+  NodePool wide_pool = create_pool(1, 60'000);
+  EXPECT_THAT(wide_pool.allocate_nodes({}, 1, Sharing::kAlways, kValueCount),
+              SizeIs(1));
+  EXPECT_THAT(wide_pool.allocate_nodes({}, 1, Sharing::kAlways), IsEmpty());
+}
+
+TEST_F(NodePoolTest, RunWithTheMostValuesSharesItsNodeOnlyWithTheForecast) {
+  constexpr std::size_t kValueCount = 629'145;
+  NodePool pool = create_pool(1, 60'000);
+  pb::ScenarioRequest request;
+  request.set_change_value_count(kValueCount + 1);
+  EXPECT_FALSE(pool.get_worker_range(request).ok());
+  request.set_change_value_count(kValueCount);
+  EXPECT_THAT(pool.allocate_nodes(pool.get_worker_range(request).value(), 1,
+                                  Sharing::kNever, kValueCount),
+              SizeIs(1));
+  EXPECT_THAT(pool.allocate_nodes({}, 1, Sharing::kAlways), IsEmpty());
+
+  pool.extend_memory_budget(std::size_t{64} << 20);
+
+  EXPECT_THAT(pool.allocate_nodes({}, 1, Sharing::kAlways), SizeIs(1));
+}
+
 TEST(NodeSpeedsTest, SlowdownIsMeasuredAndDecays) {
   pb::RunProfile result;
   for (NodeIndex node = 0; node < 3; ++node) {

@@ -26,8 +26,7 @@ NodePool PoolBuilder::create_empty_pool() const {
 NodePool PoolBuilder::create_complete_pool() const {
   pb::Configuration configuration = context_.twin.get_configuration();
   for (pb::Member& member : *configuration.mutable_members()) {
-    if (member.state() != pb::Member::DRAINED)
-      member.set_state(pb::Member::ACTIVE);
+    if (!member.is_tiebreaker()) member.set_state(pb::Member::ACTIVE);
   }
   return create_pool(configuration, {});
 }

@@ -25,7 +25,7 @@ class PoolBuilder {
 
   // Has all worker nodes, and no run.
   NodePool create_empty_pool() const;
-  // The same after the return of all evicted and relieved nodes.
+  // The same after the return of all evicted, relieved and drained nodes.
   NodePool create_complete_pool() const;
   // Omits the suspected nodes, and the runs that one with `priority` suspends.
   NodePool create_loaded_pool(pb::RunPriority priority) const;

@@ -224,13 +224,17 @@ bool ScenarioJob::can_start_run() const {
 ScenarioJob::StartOutcome ScenarioJob::start_planned_run(NodePool& pool,
                                                          bool has_spare_nodes) {
   using Kind = BaselinePlan::Step::Kind;
-  const std::vector<NodeIndex> idle_nodes = pool.list_idle_nodes();
+  const std::vector<NodeIndex> idle_nodes =
+      pool.list_idle_nodes(get_change_value_count());
+  // Smaller runs would keep taking the memory while a planned run waits for it.
+  const bool needs_memory =
+      idle_nodes.empty() && !pool.list_idle_nodes().empty();
   const Time now = context_.get_monotonic_time();
   for (const std::uint32_t index : pending_runs_) {
     if (!is_in_window(index)) break;
     if (cached_runs_.contains(index)) continue;
     const BaselinePlan::Step step =
-        raised_worker_counts_.contains(index)
+        needs_memory || raised_worker_counts_.contains(index)
             ? BaselinePlan::Step()
             : baseline_plan_.take_step(index, idle_nodes, has_spare_nodes, now);
     if (step.kind != Kind::kIndependent) extend_cancellation_deadline();
@@ -271,7 +275,8 @@ ScenarioJob::StartOutcome ScenarioJob::start_early_run(
                              StartOutcome::kStarted) {
     return StartOutcome::kStarted;
   }
-  const std::vector<NodeIndex> nodes = early_pool.list_idle_nodes();
+  const std::vector<NodeIndex> nodes =
+      early_pool.list_idle_nodes(get_change_value_count());
   const std::uint32_t end =
       get_request().has_precision() || !has_short_runs
           ? kFirstReplicationCount * count_runs_per_replication(get_request())
@@ -303,9 +308,11 @@ pb::RunPriority ScenarioJob::choose_priority(
 
 void ScenarioJob::launch_step(std::uint32_t run_index,
                               const BaselinePlan::Step& step, NodePool& pool) {
-  pool.add_run({step.node}, /*is_long=*/false);
+  const bool is_recording = step.kind != BaselinePlan::Step::Kind::kRun;
+  pool.add_run({step.node}, /*is_long=*/false,
+               is_recording ? 0 : get_change_value_count());
   record_.set_is_started(true);
-  if (step.kind != BaselinePlan::Step::Kind::kRun) return;
+  if (is_recording) return;
   pb::RunSpecification specification = specify_run(get_request(), run_index);
   if (step.use) *specification.mutable_baseline_use() = *step.use;
   launch_run(run_index, {step.node}, std::move(specification));
@@ -375,10 +382,11 @@ void ScenarioJob::start_backup_runs(NodePool& pool) {
     if (!remaining || attempts.has_had_backup() ||
         raised_worker_counts_.contains(index))
       continue;
-    const auto step = baseline_plan_.is_straggler(*remaining)
-                          ? baseline_plan_.find_differential_step(
-                                index, pool.list_idle_nodes())
-                          : std::nullopt;
+    const auto step =
+        baseline_plan_.is_straggler(*remaining)
+            ? baseline_plan_.find_differential_step(
+                  index, pool.list_idle_nodes(get_change_value_count()))
+            : std::nullopt;
     if (step) {
       launch_step(index, *step, pool);
     } else {
@@ -391,7 +399,7 @@ void ScenarioJob::start_backup_runs(NodePool& pool) {
   // The job ends sooner only if all runs that are nearly as slow get a backup.
   const auto [remaining, index] = *slow_runs.begin();
   const std::size_t worker_count = std::clamp<std::size_t>(
-      pool.list_idle_nodes().size() /
+      pool.list_idle_nodes(get_change_value_count()).size() /
           std::distance(slow_runs.begin(),
                         slow_runs.upper_bound(remaining * 2 / 3)),
       range->minimum, range->maximum);
@@ -409,8 +417,9 @@ void ScenarioJob::start_full_backup_run(std::uint32_t run_index,
       kMinBackupSpeedup * static_cast<double>(backup_duration)) {
     return;
   }
-  const std::vector<NodeIndex> nodes = pool.allocate_nodes(
-      {worker_count, worker_count}, worker_count, Sharing::kNever);
+  const std::vector<NodeIndex> nodes =
+      pool.allocate_nodes({worker_count, worker_count}, worker_count,
+                          Sharing::kNever, get_change_value_count());
   if (!nodes.empty())
     launch_run(run_index, nodes, specify_run(get_request(), run_index));
 }
@@ -462,8 +471,10 @@ void ScenarioJob::add_runs_to_pool(NodePool& pool,
       const pb::RunPriority own_priority = run->get_specification().priority();
       const bool has_lost_priority = own_priority == pb::EARLY_RUN &&
                                      run->get_age() >= kMaxPreemptionDuration;
-      if ((has_lost_priority ? pb::BACKGROUND_RUN : own_priority) <= priority)
-        pool.add_run(run->get_nodes(), run->get_age() >= kLongRunAge);
+      if ((has_lost_priority ? pb::BACKGROUND_RUN : own_priority) <= priority) {
+        pool.add_run(run->get_nodes(), run->get_age() >= kLongRunAge,
+                     get_change_value_count());
+      }
     }
   }
 }

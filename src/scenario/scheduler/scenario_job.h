@@ -98,6 +98,9 @@ class ScenarioJob {
   }
 
   const pb::ScenarioRequest& get_request() const { return record_.request(); }
+  std::size_t get_change_value_count() const {
+    return get_request().change_value_count();
+  }
   pb::ScenarioRecord::State get_state() const { return record_.state(); }
   bool is_finished() const {
     return get_state() != pb::ScenarioRecord::UNFINISHED;

@@ -246,7 +246,7 @@ ScenarioQueue::Reservation ScenarioQueue::choose_reservation(
                         min_age < kMaxAwaitedAgeFactor * max_duration};
 }
 
-// It fitted at submission, before an edit, a drain or a lower memory_budget.
+// It fitted at submission, before an edit or a lower memory_budget.
 void ScenarioQueue::fail_outgrown_job(ScenarioJob& job) const {
   const absl::Status status =
       job.get_next_worker_range(pool_builder_.create_complete_pool()).status();
@@ -297,12 +297,13 @@ ScenarioJob::StartOutcome ScenarioQueue::start_next_run(
   const Reservation reservation = choose_reservation(job, *range);
   const std::size_t worker_count = std::max(
       compute_fair_worker_count(job, thread_count), reservation.worker_count);
+  const std::size_t value_count = job.get_change_value_count();
   std::vector<NodeIndex> nodes =
-      reservation.is_awaited
-          ? candidates.allocate_nodes(
-                {reservation.worker_count, range->maximum}, worker_count,
-                Sharing::kNever)
-          : candidates.allocate_nodes(*range, worker_count, sharing);
+      reservation.is_awaited ? candidates.allocate_nodes(
+                                   {reservation.worker_count, range->maximum},
+                                   worker_count, Sharing::kNever, value_count)
+                             : candidates.allocate_nodes(*range, worker_count,
+                                                         sharing, value_count);
   if (nodes.empty() && reservation.is_awaited) {
     min_waiting_horizon_ = job.get_request().horizon();
     return Outcome::kWaiting;
@@ -312,12 +313,12 @@ ScenarioJob::StartOutcome ScenarioQueue::start_next_run(
   if (nodes.empty() && planner.worker_count == 0 &&
       !job.has_outgrown_memory() &&
       NodePool(candidates)
-          .allocate_nodes(*range, worker_count, Sharing::kAlways)
+          .allocate_nodes(*range, worker_count, Sharing::kAlways, value_count)
           .empty()) {
-    nodes = candidates.allocate_nodes({1, 1}, 1, sharing);
+    nodes = candidates.allocate_nodes({1, 1}, 1, sharing, value_count);
   }
   if (nodes.empty()) return outcome;
-  if (foreground_pool) pool.add_run(nodes, /*is_long=*/false);
+  if (foreground_pool) pool.add_run(nodes, /*is_long=*/false, value_count);
   job.start_run(nodes);
   return Outcome::kStarted;
 }

@@ -36,6 +36,13 @@ def test_what_if_with_many_wide_changes_stays_within_the_budget(start_api):
         run_scenario(api, horizon="1m", changes=changes[:5])
 
 
+def test_runs_whose_changes_fit_only_one_at_a_time_stay_within_the_budget(start_api):
+    api = start_api(create_parallel_lines(1000), BUDGET_OPTION, "--scenario-threads=8")
+    changes = [{"type": "station", "stop_for": "1s"}] * 50
+    with check_memory_growth(api):
+        run_scenario(api, horizon="1m", changes=changes, replications=8)
+
+
 def test_concurrent_trends_stay_within_the_budget(start_api):
     api = start_api(LINE_PLANT, BUDGET_OPTION)
     start = get_start_time(api)
