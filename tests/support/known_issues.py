@@ -11,7 +11,7 @@ class KnownIssueError(Exception):
 expected_failure = pytest.mark.xfail(raises=KnownIssueError, strict=True)
 # A lost race can also end in a failed precondition, or in a TimeoutError.
 timing_dependent_failure = pytest.mark.xfail(
-    raises=(KnownIssueError, AssertionError, OSError), strict=False
+    raises=(KnownIssueError, AssertionError, TimeoutError), strict=False
 )
 
 
