@@ -1,6 +1,5 @@
 """No value of any field or query parameter aborts a node or raises an exception."""
 
-import itertools
 import json
 import math
 import time
@@ -118,8 +117,10 @@ def check_scenario(node, request):
 @pytest.mark.parametrize("shard", range(SHARD_COUNT))
 @pytest.mark.parametrize("request_body", SCENARIOS)
 def test_fields_of_a_what_if(node, request_body, shard):
-    bodies = itertools.islice(list_variants(request_body), shard, None, SHARD_COUNT)
-    assert sum(check_scenario(node, body) for body in bodies) > 0
+    bodies = list(list_variants(request_body))
+    accepted_count = sum(check_scenario(node, x) for x in bodies[shard::SHARD_COUNT])
+    # The valid variants may all be in other shards.
+    assert accepted_count > 0 or any(check_scenario(node, x) for x in bodies)
 
 
 @pytest.mark.parametrize("change", CHANGES)
