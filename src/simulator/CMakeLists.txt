@@ -19,10 +19,10 @@ if(TWINWARP_BUILD_TESTS)
              COMMAND twinwarp_simulator_main --seed ${first_seed}
                      --count ${group_size})
     set_tests_properties(simulator.seeds_from_${first_seed}
-                         PROPERTIES LABELS simulator)
+                         PROPERTIES LABELS simulator COST 100)
   endforeach()
   math(EXPR zone_seed_count "${group_size} / 2")
   add_test(NAME simulator.zone_seeds
            COMMAND twinwarp_simulator_main --zones --count ${zone_seed_count})
-  set_tests_properties(simulator.zone_seeds PROPERTIES LABELS simulator)
+  set_tests_properties(simulator.zone_seeds PROPERTIES LABELS simulator COST 100)
 endif()
