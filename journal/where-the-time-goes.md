@@ -109,3 +109,7 @@ of which its thread typically ran for 5 and spent the rest in the run queue, beh
 
 **Machines are busy.** The network takes another quarter of each core, so 7ffd00f leaves the busiest machine about 20% of idle time. The first nodes are found silent within 3 s of the feed's start.
 Their demotion lasts 60 s, and moves their work to nodes that have no time for it. In one run, four of five were demoted, and the fifth had no idle time while the others had half.
+
+## Candidates on machines
+
+**Question.** Which of the changes to the takeover and to saturated nodes lower the p99 on machines? Their models have neither the tunnels nor the hosts' stalls. Single runs differ by a third, so two sets of each size run at once.
