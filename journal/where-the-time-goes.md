@@ -113,3 +113,8 @@ Their demotion lasts 60 s, and moves their work to nodes that have no time for i
 ## Candidates on machines
 
 **Question.** Which of the changes to the takeover and to saturated nodes lower the p99 on machines? Their models have neither the tunnels nor the hosts' stalls. Single runs differ by a third, so two sets of each size run at once.
+
+[The tail of the lag](lag-tail.md#on-machines) and [a saturated cluster](saturation.md#on-five-machines) have the results. Two causes outside the protocol were tried and ruled out:
+
+- **The node's priority.** At a niceness of -10, equal to the tunnel's, the p99 of 80 machines was 948 ms against 929 ms, and five machines did not gain either. The packets need the core in any case.
+- **The read path.** In five runs with stalls and churn, the p99 of the highest commit point that any read had returned was only 7 to 47 ms below that of the single reads. A read took 7 to 14 ms at the median, and 155 to 257 ms at p99.
