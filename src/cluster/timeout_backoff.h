@@ -57,8 +57,6 @@ class TimeoutBackoff {
     commit_time_ = commit_time;
     backlog_ = backlog;
     epoch_start_time_ = now_;
-    // No reading is admitted during a recovery.
-    if (is_saturated()) record_saturation();
   }
   void record_activation() {
     previous_recovery_duration_ =
@@ -91,6 +89,9 @@ class TimeoutBackoff {
 
   // The CPU time between two ticks is about that of the longest task.
   void record_tick(Time now, Duration cpu_time) {
+    // No reading is admitted during a recovery, so that time does not count.
+    if (is_saturated() && is_engine_starting())
+      saturation_end_time_ += now - now_;
     now_ = now;
     const Duration duration = cpu_time - std::exchange(cpu_time_, cpu_time);
     if (now >= window_end_time_) {

@@ -61,6 +61,21 @@ TEST(TimeoutBackoffTest, RepeatedSlowRecoveriesLengthenTheTimeoutForAWhile) {
   EXPECT_EQ(backoff.get_timeout(kSetting), kSetting);
 }
 
+TEST(TimeoutBackoffTest, SaturationOutlastsARecoveryButNotFrequentEpochs) {
+  TimeoutBackoff backoff;
+  Time now = 0;
+  backoff.record_saturation();
+  for (const bool expected : {true, true, false}) {
+    backoff.start_epoch(now, 0);
+    backoff.record_tick(now += 2 * kSecond, 0);
+    backoff.record_activation();
+    backoff.record_wave(now - 1, 0, 0);
+    backoff.record_wave(now, 0, 0);
+    backoff.record_tick(now += 2 * kSecond, 0);
+    EXPECT_EQ(backoff.is_saturated(), expected) << "now=" << now;
+  }
+}
+
 TEST(TimeoutBackoffTest, EachEpochWithoutACommitLengthensTheTimeout) {
   TimeoutBackoff backoff;
   for (const int factor : {1, 2, 3, 4, 4}) {
