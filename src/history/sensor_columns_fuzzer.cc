@@ -1,3 +1,4 @@
+#include <algorithm>
 #include <array>
 #include <bit>
 #include <cstring>
@@ -49,8 +50,9 @@ void check_round_trip(std::string_view input) {
   for (FuzzedReading fields{}; input.size() >= sizeof(fields);
        input.remove_prefix(sizeof(fields))) {
     std::memcpy(&fields, input.data(), sizeof(fields));
+    // No interval (from, to] contains kMinTime.
     unique_readings.insert(
-        {fields.time >> fields.time_shift % 64,
+        {std::max(fields.time >> fields.time_shift % 64, kMinTime + 1),
          fields.sensor >> fields.sensor_shift % 32, fields.sequence_byte / 200U,
          create_fuzzed_value(fields.value_bits, fields.value_kind)});
   }
