@@ -11,7 +11,6 @@ Its machine was 70% busy, and the six worst episodes began when it probed whole 
 |---|---|---|
 | [A whole zone is probed](bugs/two_suspects_demote_their_zone.md) only if half of it is suspected, or two of its nodes have failed. | Two suspects are usual on noisy machines. | A zone's loss may need another epoch. |
 | From 64 nodes on, the control nodes hold no LPs. | A share of the logs takes 29% of a core, mostly for packets. Up to 128 nodes they remain the homes, so that no other LP moves. | Their neighbors take over those five shares. |
-| A quiet node may lead three small shares instead of two. | With two, noisy nodes kept their LPs, and making room moved chains of others: 15 to 40 new terms in a third of the epochs. | The busiest such node used 58% of its core, against 35% at the median. |
 | Substitutes split a large share. | On 160 machines, two shares of the large plant saturated a node, which then passed them on. | Not measured on machines. |
 | The takeover timeout is two recoveries instead of three, and commit must be late by as much. | Most stalls end before commit has used up the primary's grant. Three recoveries were over 150 ms, so machines had no takeover. | More epochs. |
 | That timeout does not grow with the nodes. | It needs no reports. In the model of 1,000 nodes, a paused primary costs 0.9 s instead of 2.3, once two recoveries are measured. | Not measured alone on machines. |
@@ -79,6 +78,10 @@ As built, the timeout is longer than that of A, and grows after an epoch without
 | A takeover moves no other LP, and a later epoch does. | 294; 295 | 13% more epochs. |
 | LPs stay with their substitutes while any node is demoted. | 297; 295 | |
 | The root's children and the register's writes are 14 and 10 ms apart. | 299; 295 | The median rises by 7 ms. |
+
+**Three shares for a quiet node were built and removed** (commit fef35875). With two, noisy nodes keep their LPs, and making room starts 15 to 40 terms in a third of the epochs.
+Three gained 20 ms in the model, but nothing that the machines could show, and they break the documented limit of twice a node's share. The busiest node then used 58% of its core, against 35% at the median.
+The figures "as built" and "with all changes" above include them.
 
 Commit e6059581 has all these switches, as a patch for a38c192c.
 

@@ -18,6 +18,17 @@ namespace {
 constexpr std::uint32_t kMaxSharedMemberCount = 63;
 constexpr std::uint32_t kMaxSharedHomeCount = 128;
 
+bool spans_zones(const pb::Configuration& configuration,
+                 const std::vector<NodeIndex>& nodes) {
+  std::set<std::string_view> zones;
+  for (const NodeIndex node : nodes) {
+    const pb::Member& member = *find_member(configuration, node);
+    if (!member.is_tiebreaker()) zones.insert(member.zone());
+    if (zones.size() > 1) return true;
+  }
+  return false;
+}
+
 // Waves take much of a control node's core in a large cluster, and so does a
 // share of a large plant. With few nodes and few LPs for each, an even split
 // is worth more. See journal/large-plant-lag.md.
@@ -31,7 +42,9 @@ void erase_dedicated_nodes(const pb::Configuration& configuration,
   if (member_count >= kLargeClusterNodeCount &&
       (has_large_shares(member_count, lp_count) ||
        member_count > max_member_count) &&
-      others.size() >= voters.size()) {
+      others.size() >= voters.size() &&
+      spans_zones(configuration, others) ==
+          spans_zones(configuration, sorted_nodes)) {
     sorted_nodes = std::move(others);
   }
 }

@@ -91,17 +91,21 @@ TEST(PlacementTest, ControlNodesHoldLpsIfTooFewOtherNodesAreActive) {
 }
 
 TEST(PlacementTest, FailureMovesOnlyItsLpsAndRejoinRestoresThem) {
-  const pb::Configuration healthy = create_configuration(50);
-  const pb::Configuration degraded = create_configuration(50, healthy, {0, 49});
-  for (LpIndex lp = 0; lp < kLpCount; ++lp) {
-    const std::set<NodeIndex> replicas = get_replica_set(degraded, lp);
-    EXPECT_THAT(replicas, SizeIs(3));
-    EXPECT_FALSE(replicas.contains(0) || replicas.contains(49));
-    EXPECT_EQ(replicas == get_replica_set(healthy, lp),
-              !is_replica(healthy, lp, 0) && !is_replica(healthy, lp, 49));
+  for (const NodeIndex node_count : {50, 80}) {
+    const NodeIndex last = node_count - 1;
+    const pb::Configuration healthy = create_configuration(node_count);
+    const pb::Configuration degraded =
+        create_configuration(node_count, healthy, {0, last});
+    for (LpIndex lp = 0; lp < kLpCount; ++lp) {
+      const std::set<NodeIndex> replicas = get_replica_set(degraded, lp);
+      EXPECT_THAT(replicas, SizeIs(3));
+      EXPECT_FALSE(replicas.contains(0) || replicas.contains(last));
+      EXPECT_EQ(replicas == get_replica_set(healthy, lp),
+                !is_replica(healthy, lp, 0) && !is_replica(healthy, lp, last));
+    }
+    EXPECT_EQ(create_configuration(node_count, degraded).SerializeAsString(),
+              healthy.SerializeAsString());
   }
-  EXPECT_EQ(create_configuration(50, degraded).SerializeAsString(),
-            healthy.SerializeAsString());
 }
 
 TEST(PlacementTest, AddedNodeTakesItsShareAndNothingElseMoves) {

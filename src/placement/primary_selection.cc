@@ -25,16 +25,14 @@ constexpr std::uint32_t kStallMarginMilliseconds = 200;
 // relieves it.
 constexpr std::uint32_t kMaxTargetCpuPercent = 30;
 
-// How much of a share of the LPs a substitute should lead. A large cluster has
-// many noisy nodes, and commit waits for each one whose LPs find no capacity.
-// But two shares of a large plant saturate a node. See journal/lag-tail.md.
+// How much of a share of the LPs a substitute should lead. Two shares of a
+// large plant saturate a node. See journal/lag-tail.md.
 std::size_t get_target_share_percent(const pb::Configuration& configuration) {
-  if (std::cmp_less(configuration.members_size(), kLargeClusterNodeCount))
-    return 200;
-  return has_large_shares(configuration.members_size(),
-                          configuration.lps_size())
+  const std::uint32_t member_count = configuration.members_size();
+  return member_count >= kLargeClusterNodeCount &&
+                 has_large_shares(member_count, configuration.lps_size())
              ? 150
-             : 300;
+             : 200;
 }
 
 // A predicate for the members of a set that is not empty, without a search.
@@ -317,7 +315,7 @@ bool select_primaries(const pb::Configuration& previous,
   };
   const std::size_t limit = count_lps(get_target_share_percent(next));
   for (const LpIndex lp : orphans) selector.assign_to_best_replica(lp, limit);
-  selector.limit_lp_counts(std::max(limit, count_lps(200)));
+  selector.limit_lp_counts(count_lps(200));
   if (is_previous_complete) selector.move_to_quiet_nodes(limit);
   return has_deferred_move;
 }

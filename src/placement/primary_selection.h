@@ -14,8 +14,7 @@ namespace twinwarp {
 //   and is the last choice for that of a silent one.
 // - Nor does a node that may lack the tail. If all replicas lack it, one of the
 //   previous replicas stays. So do other members, until a quorum has it.
-// - No node has over twice its share, or three small shares in a large
-//   cluster, as far as the replicas allow.
+// - No node has over twice its share, as far as the replicas allow.
 // `is_previous_complete`: all members of `previous` have made their copies.
 // Returns whether another epoch should follow once those of `next` have.
 bool select_primaries(const pb::Configuration& previous,

@@ -92,13 +92,12 @@ TEST(PrimarySelectionTest, AQuietNodeMakesRoomForTheLpsOfNoisyNodes) {
               ElementsAre(2, 2, 4, 5, 4, 5));
 }
 
-TEST(PrimarySelectionTest, OnlyALargeClusterGivesAQuietNodeThreeShares) {
+TEST(PrimarySelectionTest, AQuietNodeGetsAtMostTwoShares) {
   for (const NodeIndex node_count : {31, 32}) {
     std::vector<int> stall_times(node_count, 900);
     stall_times[2] = 0;
     pb::Configuration previous;
-    EXPECT_EQ(std::ranges::count(select_on_ring(stall_times, previous), 2),
-              node_count == 32 ? 3 : 2);
+    EXPECT_EQ(std::ranges::count(select_on_ring(stall_times, previous), 2), 2);
   }
 }
 

@@ -205,6 +205,18 @@ TEST(ZonesTest, DrainOrJoinMovesFewReplicas) {
   }
 }
 
+TEST(ZonesTest, DrainJoinOrEvictionMovesFewReplicasOf80Nodes) {
+  const std::string layout = create_layout({27, 27, 26});
+  const pb::Configuration before = place_layout(layout);
+  for (const pb::Configuration& after : {place_layout(layout + "c", before),
+                                         place_layout(layout, before, {}, {30}),
+                                         place_layout(layout, before, {30})}) {
+    EXPECT_EQ(find_min_zone_count(after), 3);
+    // Twice the share of one of the 75 nodes that hold LPs.
+    EXPECT_LE(count_moved_replicas(before, after), 32);
+  }
+}
+
 TEST(ZonesTest, TheOtherNodesShareTheReplicasOfDedicatedControlNodes) {
   const std::string layout = create_layout({27, 27, 26});
   const pb::Configuration configuration = place_layout(layout);
@@ -226,7 +238,12 @@ TEST(ZonesTest, TheOtherNodesShareTheReplicasOfDedicatedControlNodes) {
 
 TEST(ZonesTest, DedicatedControlNodesLeaveNoLpInOneOfUnevenZones) {
   for (const std::vector<std::size_t>& sizes :
-       {std::vector<std::size_t>{49, 13, 1}, {51, 6, 6}, {70, 9, 1}}) {
+       {std::vector<std::size_t>{49, 13, 1},
+        {51, 6, 6},
+        {70, 9, 1},
+        {61, 2, 1},
+        {130, 2, 1},
+        {62, 2, 2}}) {
     std::string layout = create_layout(sizes);
     SCOPED_TRACE(layout);
     pb::Configuration grown = place_layout(layout);
