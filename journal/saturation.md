@@ -83,5 +83,18 @@ These are estimates. No function of the product has more than 2% of the time, ex
 
 A node of the main job admits 375 readings/s, so its timeouts and hedges are unchanged. While a cluster is saturated, a paused or cut-off primary stops commit for 1 s and a recovery.
 
-**The p99 of 7ffd00f is not reached:** about 580 ms against 300 to 580, and 340 against 230 at the median. The protocol thread needs a quarter more time, 5.9 against 4.7 µs
-in one emulated pair, and the machines are idle for 6 to 30% of the time instead of 19 to 39%. The next step is a watermark that does not wait for the previous request's verdicts, which needs a new field of the API; revoking did not show that it would help.
+**The p99 of 7ffd00f is not reached:** on the machines about 580 ms against 300 to 580, and 340 against 230 at the median. The protocol thread needs a quarter more time,
+and the machines are idle for 6 to 30% of the time instead of 19 to 39%. But most of the gap is the wait for the verdicts on late readings. Three rounds of the emulation, each with all four clusters at once:
+
+| Build | Lag p50, ms | Lag p99, ms | Epochs | Refused | p90 of a request, ms |
+|---|---|---|---|---|---|
+| a38c192c | 8,011; 523; 517 | 11,535; 3,286; 3,268 | 7; 6; 8 | 0.02 to 0.06% | 632; 142; 133 |
+| **As built** | 387; 313; 332 | 782; 583; 573 | 0; 0; 2 | 0.07 to 0.09% | 139; 118; 118 |
+| As built, with a feed whose readings are never late | 274; 240; 249 | 916; 404; 450 | 0 | 0 | 79; 56; 57 |
+| 7ffd00f | 261; 228; 232 | 587; 475; 584 | 0 | 0.08 to 0.09% | 86; 65; 64 |
+
+The next step is a watermark that follows the durability of the previous request, and not its verdicts. That needs a new field of the API.
+
+**One saturated primary marks the whole cluster.** That fits five machines. On 160 with the large plant, one run had 29 epochs instead of 71 and no collapse. But its lag with the feed alone was 0.9 s at the median
+instead of 0.4, on worse hosts and with other changes. A few primaries with hot sensors on slow machines limited commit, and the state kept their LPs from moving to quieter replicas that had capacity.
+A demotion also still happens in the first second of a load at times, and then ends after 2 s.
