@@ -229,8 +229,12 @@ void CommitDriver::handle_report(const pb::Report& report) {
 
 void CommitDriver::control_flow(const pb::FlowReport& report) {
   FlowController::Progress progress{commit_time_, get_target_time()};
+  // No later reading is admitted, and a wrong clock's watermark may be
+  // kMaxTime.
+  const Time max_watermark =
+      clock_.get_time() + context_.get_settings().max_ahead();
   if (const auto limit = sources_.get_limit())
-    progress.lowest_watermark = limit->watermark;
+    progress.lowest_watermark = std::min(limit->watermark, max_watermark);
   flow_.record_report(report, progress, context_.get_running_time());
   sources_.set_overloaded(flow_.get_directive().has_value());
 }
