@@ -24,7 +24,7 @@ inline void write_output_file(const std::string& path,
                               std::string_view contents) {
   std::error_code ignored;
   // A second descriptor would overwrite the command's other output.
-  if (std::filesystem::equivalent(path, "/dev/stdout", ignored)) {
+  if (std::filesystem::equivalent(path, "/proc/self/fd/1", ignored)) {
     return fmt::print("{}", contents);
   }
   const auto status = std::filesystem::symlink_status(path);

@@ -146,20 +146,29 @@ def test_failed_output_leaves_only_the_former_file(tmp_path):
     assert json.loads(path.read_text())["objects"]
 
 
+@pytest.fixture
+def stdout_link(tmp_path):
+    """A link like /dev/stdout, which a test that runs as root must not replace."""
+    (tmp_path / "stdout").symlink_to("/proc/self/fd/1")
+    return tmp_path / "stdout"
+
+
 @pytest.mark.idle_cores
-def test_what_if_csv_follows_the_report_in_redirected_output(node, tmp_path):
+def test_what_if_csv_follows_the_report_in_redirected_output(
+    node, tmp_path, stdout_link
+):
     command = [BINARY, "what-if", "--url", node.url, "--horizon=1m", "--json"]
     with open(tmp_path / "output", "w") as output:
-        subprocess.run([*command, "--csv=/dev/stdout"], stdout=output, check=True)
+        subprocess.run([*command, f"--csv={stdout_link}"], stdout=output, check=True)
     report, header, *_ = (tmp_path / "output").read_text().splitlines()
     assert json.loads(report)["status"] == "done"
     assert "scenario,area,period" in header
 
 
 @pytest.mark.idle_cores
-def test_what_if_csv_follows_the_report_in_a_pipe(node):
+def test_what_if_csv_follows_the_report_in_a_pipe(node, stdout_link):
     command = [BINARY, "what-if", "--url", node.url, "--horizon=1m", "--json"]
-    output = subprocess.check_output([*command, "--csv=/dev/stdout"], text=True)
+    output = subprocess.check_output([*command, f"--csv={stdout_link}"], text=True)
     report, header, *_ = output.splitlines()
     assert json.loads(report)["status"] == "done"
     assert "scenario,area,period" in header
