@@ -16,3 +16,30 @@ One server holds about 60 nodes of this plant, and their handshakes and relays w
 | `verify` failed at its first 503. | It repeats such a request for 20 s. |
 
 The audit now has one deadline, after which it fails and says how far it got.
+
+**A wrong guess.** We first sent all questions 32 at a time. Nodes treat that many queries of the whole plant as a flood, and give them 5 to 20% of a core: 160 machines answered 1.7 a second, and refused 18 of 19 attempts.
+Those queries now go five at a time.
+
+## The scenario
+
+`bench/large_job.py` records, `large_node.py` injects each machine's faults and `large_feed.py` runs the feed. All three follow the wall clock, and exchange no commands.
+The cluster has three zones, TLS and `lateness` 0. The feed has 1,000 gateways and 1,000,000 readings/s. Each load continues once it has begun.
+
+| Phase | Length, s | Begins with |
+|---|---|---|
+| Feed | 20 | |
+| Checker | 20 | The checker's clients, with about three queries of the whole plant a second, and two what-ifs of 10 minutes every 5 s |
+| Planners | 40 | 20 planners, each with a what-if of 8 h a minute |
+| Churn | 50 | A node is killed, paused or cut off for 3 s in every 10 s; once it is the coordinator |
+| Slow node | 15 | A node runs for a tenth of the time, for 10 s |
+| Paused node | 15 | A pause of 8 s |
+| Backlog | 20 | All gateways are suspended for 5 s, and then send 5 million readings. They hold, so the lag must reach 5 s. |
+| Destroyed machines | 25 | Two, at one instant and without a reset of their connections |
+| Zone's cut | 25 | A third of the nodes, with two voters, lose all packets from and to the others and the clients |
+| Zone's return | 30 | |
+| Steady | 15 | |
+| Close | 20 | All 1,000 sources close |
+
+The slow, the paused and the destroyed nodes are neighbors on the ring, and children of the root in the commit trees. That was an accident, and we kept it as the harder case.
+In the first run the checker's three holding writers each wrote to 2,000 objects through one node, and so waited for the slowest of all primaries. They limited commit in a third of the healthy samples.
+In the later runs six of them write to five sensors each, as a gateway would, and its other writers still cover the 2,000 objects.
