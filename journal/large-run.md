@@ -43,3 +43,6 @@ The cluster has three zones, TLS and `lateness` 0. The feed has 1,000 gateways a
 The slow, the paused and the destroyed nodes are neighbors on the ring, and children of the root in the commit trees. That was an accident, and we kept it as the harder case.
 In the first run the checker's three holding writers each wrote to 2,000 objects through one node, and so waited for the slowest of all primaries. They limited commit in a third of the healthy samples.
 In the later runs six of them write to five sensors each, as a gateway would, and its other writers still cover the 2,000 objects.
+
+**Second question.** In the run on 494 machines, the saturated state kept the primaries of three starved machines in place. Is that the healthy lag's tail?
+The model has no hot sensors on starved hosts, so the same machines repeat the phases without that state.
