@@ -112,7 +112,7 @@ class Disturbances:
             return False
         [node] = self._processes
         metrics = self._client.get_metrics(node) or {}
-        return metrics.get("twinwarp_coordinator") != node
+        return metrics.get("twinwarp_coordinator") == 0
 
     def _request_status(self) -> Any:
         reply = self._client.send_request("GET", "/v1/status", timeout=0.5)

@@ -1,5 +1,6 @@
 """Tests the schedules, the fault injection and the reports of bench/main_job.py."""
 
+import argparse
 import collections
 import contextlib
 import json
@@ -14,8 +15,9 @@ import pytest
 from churn import create_faults
 from commit_sampler import CommitSampler
 from compare_programs import summarize_runs
+from disturbances import Disturbances
 from feed_sampler import sample_busy_times
-from harness.client import MILLISECOND, SECOND, Endpoints, get_time
+from harness.client import MILLISECOND, SECOND, Client, Endpoints, get_time
 from harness.markers import requires_virtual_devices
 from local_cluster import BINARY, REPOSITORY, wait_until
 from main_job import choose_verified_interval
@@ -90,6 +92,19 @@ def test_churn_gives_the_coordinator_one_fault_in_five():
         assert sorted(x.kind for x in faults if x.select_node(node) == node) == sorted(
             kinds
         )
+
+
+@pytest.mark.parametrize("node", [0, 1, 4])
+@pytest.mark.parametrize("is_coordinator", [False, True])
+def test_machine_skips_the_coordinators_fault_only_as_a_follower(
+    monkeypatch, node, is_coordinator
+):
+    metrics = {"twinwarp_coordinator": float(is_coordinator)}
+    monkeypatch.setattr(Client, "get_metrics", lambda *_: metrics)
+    options = argparse.Namespace(noisy=False, churn=False, duration=0, schedule_seed=1)
+    endpoints = Endpoints(["http://127.0.0.1:1"] * 5)
+    disturbances = Disturbances(options, endpoints, {node: None}, None, 0)
+    assert disturbances._runs_only_a_follower() != is_coordinator
 
 
 def test_end_of_a_stall_does_not_end_a_pause(process):
