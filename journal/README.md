@@ -190,6 +190,7 @@ describes the code of its time. The [docs](../docs) describe the present.
 - [The black-box checker](black-box-checker.md)
 - [Baseline](baseline.md)
 - [From 5 to 1,000 machines](scale.md)
+- [The large plant on 160 and 494 machines](large-run.md)
 - [The voters' load in a large cluster](voter-load.md)
 - [The coordinator's work at 1,000 nodes](thousand-nodes.md)
 - [One mechanism for each job](layout.md)

@@ -1,9 +1,12 @@
-# The large plant on 1,000 machines
+# The large plant on 160 and 494 machines
 
 **Question.** No audit has finished on 160 or 495 machines, and the brief's 1,000 have not run since release 0.1.0 ([earlier runs](scale.md#500-again)).
 Do the promises hold at that size through churn, the brief's three failures, two destroyed machines, a zone's cut and 1,000 closes, and where does the time go?
 One server holds about 60 nodes of this plant, and their handshakes and relays would share its cores, so only machines can answer.
 160 machines rehearse the scripts first, and show what does not depend on the size.
+
+**Answer.** No more than 500 machines were available, so **1,000 have still not run**. On 160 and on 494 the audit finished, and found no loss, no wrong answer and no step back of the commit point.
+**Neither size passes**, because the lag exceeded 2 s without a fault. The aims of 500 ms at p99, and of 3 s at a zone's cut and return, are missed.
 
 ## The audit
 
@@ -28,7 +31,7 @@ The cluster has three zones, TLS and `lateness` 0. The feed has 1,000 gateways a
 | Phase | Length, s | Begins with |
 |---|---|---|
 | Feed | 20 | |
-| Checker | 20 | The checker's clients, with about three queries of the whole plant a second, and two what-ifs of 10 minutes every 5 s |
+| Checker | 20 | The checker's clients, with their queries of the whole plant, and two what-ifs of 10 minutes every 5 s |
 | Planners | 40 | 20 planners, each with a what-if of 8 h a minute |
 | Churn | 50 | A node is killed, paused or cut off for 3 s in every 10 s; once it is the coordinator |
 | Slow node | 15 | A node runs for a tenth of the time, for 10 s |
@@ -41,8 +44,104 @@ The cluster has three zones, TLS and `lateness` 0. The feed has 1,000 gateways a
 | Close | 20 | All 1,000 sources close |
 
 The slow, the paused and the destroyed nodes are neighbors on the ring, and children of the root in the commit trees. That was an accident, and we kept it as the harder case.
-In the first run the checker's three holding writers each wrote to 2,000 objects through one node, and so waited for the slowest of all primaries. They limited commit in a third of the healthy samples.
+In the first run the checker's three holding writers each wrote to 2,000 objects through one node, and so waited for the slowest of all primaries. They limited commit in many of the healthy samples.
 In the later runs six of them write to five sensors each, as a gateway would, and its other writers still cover the 2,000 objects.
 
-**Second question.** In the run on 494 machines, the saturated state kept the primaries of three starved machines in place. Is that the healthy lag's tail?
-The model has no hot sensors on starved hosts, so the same machines repeat the phases without that state.
+## The runs
+
+One run each. Nodes have one core, and the checker and the feed have four to six machines with eight. Each size and build had its own set of machines, except that D reused those of C.
+
+| Run | Nodes | Build | Steal time in the first phase: median, p90, worst |
+|---|---|---|---|
+| A | 160 | 365c5dee, with the first fixes of a zone's return and of the suspicion of whole zones | 7, 21, 55% |
+| B | 160 | a83e3743 | 8, 33, 66% |
+| C | 494 | 2f5c1f4b | 3, 26, 58% |
+| D | 494 | 2f5c1f4b without the `SaturationMeter`: only a limit on the ingest rate sets `is_saturated` in `PrimaryRuntime::report_wave` | 4, 30, 56% |
+
+Cells are the lag's p50, p99 and maximum in ms. Bold is 2 s or more in a phase without a fault.
+
+| Phase | A | B | C | D |
+|---|---|---|---|---|
+| Feed | 409; 1,209; 1,310 | 892; 1,947; **2,022** | 582; 1,670; 1,802 | 367; 1,060; 1,187 |
+| Checker | 606; 2,217; **2,400** | 882; 1,442; 1,545 | 598; 2,311; **2,488** | 420; 932; 1,033 |
+| Planners | 438; 774; 949 | 1,092; 7,961; **8,178** | 582; 1,375; 1,570 | 439; 2,943; **3,325** |
+| Churn | 1,558; 4,136; 4,512 | 1,394; 3,459; 3,812 | 678; 2,485; 2,968 | 409; 1,445; 1,577 |
+| Slow node | 2,425; 4,458; 4,597 | 1,448; 3,293; 3,357 | 1,231; 3,613; 3,736 | 360; 939; 1,078 |
+| Paused node | 8,599; 15,949; 16,086 | 1,170; 3,418; 3,528 | 910; 2,795; 2,933 | 407; 999; 1,140 |
+| Backlog | 17,090; 26,163; 27,706 | 1,652; 7,081; 7,225 | 1,086; 6,593; 6,788 | 603; 6,183; 6,322 |
+| Destroyed machines | 17,712; 30,364; 30,596 | 974; 3,264; 3,345 | 982; 3,458; 3,698 | 485; 4,276; 4,516 |
+| Zone's cut | 10,020; 17,225; 17,475 | 6,114; 14,500; 14,734 | 1,443; 5,142; 5,297 | 610; 4,311; 4,530 |
+| Zone's return | 10,312; 13,604; 13,844 | 1,561; 15,736; 15,994 | 1,010; 3,219; 3,501 | 586; 2,786; 3,049 |
+| Steady | 4,926; 10,880; **11,020** | 765; 1,932; **2,017** | 914; 1,907; **2,016** | 450; 924; 988 |
+| Close | 699; 6,042; **6,151** | 239; 2,502; **2,640** | 354; 1,215; 1,385 | 324; 1,079; 1,191 |
+| Time with a lag of 2 s or more, of 295 s | 164 s | 81 s | 29 s | 16 s |
+| Refused readings | 0.019% | 0.014% | 0.027% | 0.043% |
+| The planners' what-ifs that ended | 0 of 69 | 0 of 80 | 13 of 78 | Not collected |
+
+| Audit | A | B | C |
+|---|---|---|---|
+| Length | Ended early by our mistake, before `verify`'s result was written | 321 s | 438 s |
+| Repeated questions; time | 3,099; 203 s, 32 at a time | 2,538; 37 s | 4,196; 82 s |
+| Readings that `verify` replayed; time | Unknown; 158 s in 8 parts | 299,254,056; 119 s in 12 | 313,958,267; 86 s in 12 |
+| The feed's count | Not checked | Exact | Exact |
+| The checker's what-ifs, equal in pairs | Not checked | 76 | 101, each read from nine nodes |
+| Violations of the checker | None in the other checks | P4 healthy lag, 130 reads | P4 healthy lag, two reads of 2.00 and 2.01 s |
+
+D had no audit, its two machines were only killed and silenced, and its figures are those of the highest commit point known every 10 ms. In C [the coordinator's cut was not injected](bugs/churn_spares_the_coordinator.md); in D it was.
+In C the zone's cut removed the coordinator, and the 1,000 closes took 0.8 s. [Before](scale.md#500-again), such a cut took the lag to 13 s, and the closes left no coordinator for 50 s.
+
+## Where the time goes in run C
+
+**The limit is about 160 ms.** A gateway needs 145 ms to send the watermark for an instant. The write to three members, the reports through two relays, the register's write and the read add about six round trips of 2 ms and two syncs.
+In the first three phases, which have no fault, the lag was 590 ms at the median and 1,779 ms at p99: **3.7 and 11 times the limit.**
+
+The steps come from 176 samples of status in those phases. Each cell is the median age of the instant that has passed the step. There are too few samples for the slowest 1%.
+
+| Step, ms | All samples | The slowest tenth |
+|---|---|---|
+| Half of the 1,000 gateways' watermarks | 102 | 105 |
+| 90% of them | 158 | 161 |
+| The last | **377** | **714** |
+| Committed | 527 | 937 |
+
+| Other phases | Half | 90% | Last |
+|---|---|---|---|
+| A recovery, until a primary has reported; the median of 38 epochs | 122 ms, of which 24 are its own work | Not logged | 220 ms; at worst 826 |
+| A request of readings, over the whole run; the median feed process | 10 ms | | p99 206 ms |
+| The zone's cut, until a gateway is current again | Under 4.2 s | Under 4.2 s | 8.7 s |
+| Creating the cluster | Not logged | | 103 s |
+
+| Share of a machine's core: median, p90 | Feed | Planners | The coordinator, with planners |
+|---|---|---|---|
+| Protocol thread, running | 9, 12% | 12, 14% | 22% |
+| What-ifs and the forecast | 0, 7% | 9, 13% | |
+| Sending and receiving outside the node, with the samplers | 13, 21% | 17, 22% | 30% |
+| Disk threads, and waiting for the disk | 2, 3% | 2, 3% | |
+| Lost to the host | 3, 26% | 3, 22% | 8% |
+| Idle | 66, 79% | 54, 63% | 27% |
+| Protocol thread, waiting for the core; part of the above | 8, 17% | 10, 18% | 26% |
+
+**It is the tail, and the last are slow machines.** 90% of the gateways are at the limit, even in the slow samples. The gateways of three primaries were last in over a quarter of the samples.
+Those three lost 56 to 60% of their time to the host, and were the least idle of all 494, with 10 to 15%. After the last watermark, a wave takes another 150 to 220 ms; waves are about 100 ms apart at this size.
+The coordinator does not bind: no function has over 2.5% of its profile, which allocation, compression and the JSON of our five status requests a second lead.
+
+**What the environment causes.** The steal time, and the tunnels' share of each core, which exceeds the protocol thread's. A first connection to a peer took 27 ms at the median, 101 ms at p99 and at worst 351 ms,
+against 3, 21 and 65 ms for the next; 1,548 probes from eight machines in the first 200 s. That cannot explain seconds. The feed's machines were over half idle.
+**What the product causes.** It leaves primaries on those machines although their replicas are mostly idle, and one late gateway or node delays every commit.
+
+**The second question** was whether the saturated state keeps them there. The model has no hot sensors on starved hosts, so run D repeated the phases without it.
+The median lag fell in every phase, and the last gateway's age from 367 to 248 ms with the feed alone. D still exceeded 2 s once, so the state is [one cause](bugs/one_primary_saturates_the_cluster.md) and [not the only one](bugs/large_cluster_lag_exceeds_bound.md).
+These are single runs, and the three machines lost 17 to 48% in D.
+
+## Why run A collapsed
+
+The median machine was 40% idle throughout.
+
+- A home's LPs had up to 30 different logs, each with its own packets, and each eviction put its neighbors in 70 to 104 logs. aade9843 fixed that.
+- A demoted node's 33 LPs all went to one neighbor, which then had no idle time and was silent next. 81114b15 splits such a share, and a83e3743 stopped the chain with the saturated state.
+- An epoch for one or two silent nodes began 45 to 104 new terms, and commit stood still through up to ten active epochs.
+
+**Wrong guesses.** We took the busy nodes 5 to 14 for the trees' relays, which have the highest indexes. And status names a node in "the simulation is behind its input, at node N" that need not be the slow one:
+in B it named node 15, which was 60% idle, until node 16 was relieved.
+
+In B, the 106 nodes that the zone's cut left did not catch up before it ended. Status reported overload at single nodes, so that is probably a lack of capacity where a lost zone's LPs gather.
