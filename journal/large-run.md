@@ -123,7 +123,7 @@ The steps come from 176 samples of status in those phases. Each cell is the medi
 
 **It is the tail, and the last are slow machines.** 90% of the gateways are at the limit, even in the slow samples. The gateways of three primaries were last in over a quarter of the samples.
 Those three lost 56 to 60% of their time to the host, and were the least idle of all 494, with 10 to 15%. After the last watermark, a wave takes another 150 to 220 ms; waves are about 100 ms apart at this size.
-The coordinator does not bind: no function has over 2.5% of its profile, which allocation, compression and the JSON of our five status requests a second lead.
+The coordinator does not bind: no function has over 2.5% of its profile, which allocation, compression and the JSON of our status requests lead.
 
 **What the environment causes.** The steal time, and the tunnels' share of each core, which exceeds the protocol thread's. A first connection to a peer took 27 ms at the median, 101 ms at p99 and at worst 351 ms,
 against 3, 21 and 65 ms for the next; 1,548 probes from eight machines in the first 200 s. That cannot explain seconds. The feed's machines were over half idle.
@@ -144,4 +144,4 @@ The median machine was 40% idle throughout.
 **Wrong guesses.** We took the busy nodes 5 to 14 for the trees' relays, which have the highest indexes. And status names a node in "the simulation is behind its input, at node N" that need not be the slow one:
 in B it named node 15, which was 60% idle, until node 16 was relieved.
 
-In B, the 106 nodes that the zone's cut left did not catch up before it ended. Status reported overload at single nodes, so that is probably a lack of capacity where a lost zone's LPs gather.
+In B, the 104 nodes that the zone's cut left did not catch up before it ended. Status reported overload at single nodes, so that is probably a lack of capacity where a lost zone's LPs gather.

@@ -10,7 +10,7 @@
 | Its return: 3.5 s in C, 3.0 s in D | In C the zone joined in one epoch after 10 s, which restarted 323 terms, and a second restarted 484 after 20 s. | Return the primaries in parts. |
 | 160 machines, a zone's cut: 15 s | Overload at single nodes, while the median surviving node had idle time. | The lost zone's LPs and hot sensors gather on few nodes. |
 
-- **Also seen.** 65 of the planners' 78 what-ifs of 8 h did not end in run C. One takes 45 to 60 nodes for 56 to 113 s, so about ten run at once, and 20 planners ask for more.
+- **Also seen.** 65 of the planners' 78 what-ifs of 8 h did not end in run C. Most that ended took 45 to 60 nodes for 56 to 113 s, so about ten run at once, and 20 planners ask for more.
   After the run, cancelling those 65 and closing the checker's clients took 80 s; we do not know which was slow.
 - **Test.** None; it needs hundreds of machines. `bench/large_job.py` fails on the first case, and reports the others.
 - **No fix was attempted.**

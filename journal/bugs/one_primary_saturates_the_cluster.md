@@ -1,7 +1,7 @@
 # One saturated primary keeps all primaries on starved machines
 
 - **Open.** Found by an independent model-run test of the large plant on 160 and 494 machines ([runs B to D](../large-run.md#the-runs)). The [saturated state](../saturation.md) introduced it; no release has it.
-- **How it shows.** With the median machine 50 to 66% idle, the same few gateways limit commit for minutes. Their primaries lose up to 60% of their time to the host, and have 2 to 15% of idle time.
+- **How it shows.** With the median machine 42 to 66% idle, the same few gateways limit commit for minutes. Their primaries lose up to 60% of their time to the host, and have 2 to 15% of idle time.
   On 494 machines, a node that was demoted got its LPs back after 2 s, in an epoch with 253 new terms, and was silent again 4 s later. The lag then reached 2.5 s. A paused node costs 2.9 s.
 - **Cause.** `SaturationMeter` fires for one primary with 8,000 readings/s, which two hot sensors exceed, if its protocol thread takes a quarter of the core for 250 ms. `PrimaryRuntime::report_wave` reports that, and any one report saturates the whole cluster.
   `Membership::finish_health_check` then clears every stall score, so no primary moves to a quieter replica. Demotions last 2 s, a takeover needs 1 s of silence, and writers send a copy only after 600 ms. The rule was measured on five machines that were all full.
