@@ -118,3 +118,7 @@ Their demotion lasts 60 s, and moves their work to nodes that have no time for i
 
 - **The node's priority.** At a niceness of -10, equal to the tunnel's, the p99 of 80 machines was 948 ms against 929 ms, and five machines did not gain either. The packets need the core in any case.
 - **The read path.** In five runs with stalls and churn, the p99 of the highest commit point that any read had returned was only 7 to 47 ms below that of the single reads. A read took 7 to 14 ms at the median, and 155 to 257 ms at p99.
+
+## After the changes
+
+**Question.** Does 2f5c1f4b lower the p99 against 436a7b59 on 80 machines, and at what cost to the planners? Does it reach 7ffd00f on five? The builds take turns on two sets of each size.
