@@ -55,3 +55,9 @@ PYTHONPATH=tests:python python3 bench/failures.py two-nodes --nodes 24 --pin --r
 
 A failover after a kill or a pause takes about 30 ms longer, which is less than the spread of the trials. CPU time is 3% higher;
 it includes the checker, which has more checks. No run violated a promise.
+
+## Since 436a7b59
+
+The fixes up to a38c192c were [compared with 436a7b59 on machines](where-the-time-goes.md#the-main-job-at-a38c192c). On 80, one run each with stalls and churn had a lag p99 of 1,327 against 944 ms, and a median what-if wait
+of 7.0 against 5.8 s. The nodes' CPU shares were equal, and two runs of one build differ by over 200 ms, so that shows no cost of the fixes and rules out none. Both builds fell behind on five machines.
+[With the later changes for speed](where-the-time-goes.md#after-the-changes), the p99 is lower than that of 436a7b59, and the planners' p95 is longer.

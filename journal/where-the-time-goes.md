@@ -28,7 +28,8 @@ One run of each case. 0.15 to 0.16% of the readings were refused.
 
 ## The main job at a38c192c
 
-Another set of machines, on which a node's work took about a quarter longer. One run of each case; `verify` agreed on 10 s of the first two, and on 30 s of the third, with a kill, a pause and the coordinator's cut.
+Another set of machines, on which a node's work took about a quarter longer. One run of each case; `verify` agreed on 10 s of the first two, and on 30 s of the third, with a kill and a pause.
+Up to three of each run's 15 faults were missing in these runs and all earlier ones on machines, because the benchmark [spared the coordinator](bugs/churn_spares_the_coordinator.md).
 
 | | Feed alone, 50 s | 20 planners, 90 s | And stalls and churn, 150 s | 436a7b59 on this set, the same |
 |---|---|---|---|---|
@@ -37,10 +38,11 @@ Another set of machines, on which a node's work took about a quarter longer. One
 | A request of readings, p50 / p99, ms | 7 / 50 | 9 / 80 | 9 / 143 | 9 / 155 |
 | Refused | 0.16% | 0.16% | 0.13% | 0.13% |
 | What-if wait, p50 / worst, s | | 2.6 / 6.3 | 7.0 / 19 | 5.8 / 23 |
-| Epochs; nodes found silent; injected faults | 2; 1; 0 | 7; 5; 0 | 88; 376; 15 | 90; 410; 15 |
+| Epochs; nodes found silent; injected faults | 2; 1; 0 | 7; 5; 0 | 88; 376; 12 | 90; 410; 13 |
 | Steal time: median machine, worst, client | 1%, 18%, 2% | 1%, 36%, 15% | 2%, 20%, 7% | 2%, 31%, 5% |
 
 The phases are ages in the coordinator's status: the median, and the mean of the slowest 1% of the samples. A node answers four such requests a second at this size, so that 1% is only 3 to 6 samples.
+The gateways' clock differs from the coordinator's by tens of milliseconds, so only the differences within a column count.
 
 | Time after an instant, ms | Feed alone | 20 planners | And stalls and churn |
 |---|---|---|---|
@@ -122,3 +124,53 @@ Their demotion lasts 60 s, and moves their work to nodes that have no time for i
 ## After the changes
 
 **Question.** Does 2f5c1f4b lower the p99 against 436a7b59 on 80 machines, and at what cost to the planners? Does it reach 7ffd00f on five? The builds take turns on two sets of each size.
+
+Each run with churn had all 15 faults. [Performance](../docs/performance.md#the-main-job) has the method and the medians.
+
+| Stalls and churn, in order on each set | Build | Lag p50/p95/p99, ms | Epochs | Nodes found silent | What-if wait p50/p95/worst, s | Steal: median, worst |
+|---|---|---|---|---|---|---|
+| First set | 2f5c1f4b | 181/301/405 | 133 | 194 | 5.4/19.0/24 | 2%, 17% |
+| | 436a7b59 | 183/409/700 | 121 | 473 | 4.2/9.3/16 | 1%, 16% |
+| | 2f5c1f4b | 180/322/425 | 120 | 188 | 4.6/13.1/25 | 2%, 12% |
+| | 436a7b59 | 175/295/478 | 131 | 296 | 4.7/9.4/13 | 1%, 12% |
+| Second set | 436a7b59 | 178/347/576 | 122 | 257 | 5.5/13.3/25 | 2%, 31% |
+| | 2f5c1f4b | 181/342/484 | 134 | 241 | 5.0/11.2/16 | 2%, 29% |
+| | 436a7b59 | 179/327/479 | 126 | 249 | 4.5/9.0/12 | 1%, 22% |
+| | 2f5c1f4b | 178/310/411 | 131 | 190 | 5.4/12.6/16 | 1%, 16% |
+
+The p99 is lower in each of the four pairs, by 53 to 295 ms. **The planners' p95 is longer in three,** by 3.6 to 9.7 s, which is not explained.
+These sets were faster than the one of a38c192c, so they show less of the gain from the zone rule.
+
+| 2f5c1f4b, one run each | Feed alone | 20 planners | And stalls and churn |
+|---|---|---|---|
+| Lag p50 / p99, ms | 170 / 229 | 173 / 266 | 180 / 425 |
+| p99 over the limit | 1.5 | 1.7 | **2.7** |
+| A request of readings, p50 / p99, ms | 5 / 39 | 7 / 54 | 7 / 95 |
+| Epochs | 0 | 1 | 120 |
+| Later than at the median in the slowest 1%, ms: half of the watermarks | 0 | 37 | 82 |
+| 90% of them | 1 | 42 | 83 |
+| The last | 38 | 105 | 133 |
+| The commit | 62 | 147 | 238 |
+| The median machine's core (the highest): protocol thread | 8% (15%) | 9% (20%) | 10% (16%) |
+| What-ifs and the forecast | 0% (42%) | 10% (19%) | 10% (21%) |
+| Sending and receiving outside the node, with the samplers | 14% (40%) | 19% (43%) | 21% (45%) |
+| Disk threads, and waiting for the disk | 2% | 2% | 2% |
+| Idle (the lowest) | 70% (34%) | 57% (22%) | 54% (17%) |
+| Protocol thread in the run queue; part of the above | 6% (23%) | 8% (35%) | 10% (37%) |
+
+### What stands in the way
+
+**The aim of 310 ms is missed. Machines wait for a stalled primary, and then for its takeover.** In two traced runs of nearly this code, a stalled primary took 24 and 33% of the time in the samples above 310 ms,
+and the steps of an epoch 21 and 23%. The coordinator's own delays and the register's write took 20 and 5%, against 42% at a38c192c. No gateway is the last one more often than others.
+
+| A takeover, in the four final runs; ms | Median | p90 |
+|---|---|---|
+| The commit point's age when the epoch ends, by the coordinator's clock | 177 to 198 | 257 to 306 |
+| From there to the next activation | 48 to 51 | 97 to 116 |
+| From there until a client sees a lag under 220 ms | 84 to 99 | 174 to 227 |
+
+So a typical takeover alone takes the lag to about 310 ms, and a run has 120 to 134 epochs, while its slowest 1% is 1.5 s. The schedule has 232 stalls of over 150 ms, so waiting them out is no better.
+[The designs that remain](lag-tail.md#what-stands-in-the-way) would shorten the last two rows.
+
+**Five machines no longer collapse, but do not reach 7ffd00f.** There was no epoch in eight runs, and the p99 was 446 to 1,497 ms, against 301 to 648. In one run on each set, the median protocol thread used 37 and 39% of its core,
+against 30 and 32% in the next run of 7ffd00f, and the busiest machine was idle for 16 and 10% of the time, against 26 and 20%. Commit follows that machine. [A saturated cluster](saturation.md#the-cost-of-a-reading) has the cost by part.
