@@ -83,7 +83,7 @@ These are estimates. No function of the product has more than 2% of the time, ex
 
 A node of the main job admits 375 readings/s, so its timeouts and hedges are unchanged. While a cluster is saturated, a paused or cut-off primary stops commit for 1 s and a recovery.
 
-**The p99 of 7ffd00f is not reached:** on the machines about 580 ms against 300 to 580, and 340 against 230 at the median. The protocol thread needs a quarter more time,
+**The p99 of 7ffd00f is not reached.** The [final runs](where-the-time-goes.md#after-the-changes) had 898 against 374 ms, and those above about 580 ms against 300 to 580, and 340 against 230 at the median. The protocol thread needs a quarter more time,
 and the machines are idle for 6 to 30% of the time instead of 19 to 39%. But most of the gap is the wait for the verdicts on late readings. Three rounds of the emulation, each with all four clusters at once:
 
 | Build | Lag p50, ms | Lag p99, ms | Epochs | Refused | p90 of a request, ms |

@@ -173,4 +173,4 @@ So a typical takeover alone takes the lag to about 310 ms, and a run has 120 to 
 [The designs that remain](lag-tail.md#what-stands-in-the-way) would shorten the last two rows.
 
 **Five machines no longer collapse, but do not reach 7ffd00f.** There was no epoch in eight runs, and the p99 was 446 to 1,497 ms, against 301 to 648. In one run on each set, the median protocol thread used 37 and 39% of its core,
-against 30 and 32% in the next run of 7ffd00f, and the busiest machine was idle for 16 and 10% of the time, against 26 and 20%. Commit follows that machine. [A saturated cluster](saturation.md#the-cost-of-a-reading) has the cost by part.
+against 30 and 32% in the next run of 7ffd00f, and the busiest machine was idle for 16 and 10% of the time, against 26 and 20%. Commit follows that machine. [A saturated cluster](saturation.md#the-cost-of-a-reading) has the cost by part, and traces most of the gap to the wait for the verdicts on late readings.
