@@ -145,3 +145,9 @@ The median machine was 40% idle throughout.
 in B it named node 15, which was 60% idle, until node 16 was relieved.
 
 In B, the 104 nodes that the zone's cut left did not catch up before it ended. Status reported overload at single nodes, so that is probably a lack of capacity where a lost zone's LPs gather.
+
+## Second series, on 160 machines
+
+**Questions.** Which node does a commit wait for in the second after an epoch with new terms, and for what: its core, a handshake, the log or another wave?
+The model of many nodes has no events between LPs, no hot sensors and no starved hosts, and shows no such stall. And with the fixes that follow, is the lag under 2 s without a fault,
+while five full machines and the main job on 80 lose nothing? 160 is the smallest size on which the large plant has run.

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "base/time.h"
+#include "cluster/timeouts.h"
 
 namespace twinwarp {
 
@@ -82,7 +83,7 @@ class TimeoutBackoff {
     backlog_ = std::min(backlog_, backlog);
   }
 
-  // A wave says that a primary is saturated.
+  // A wave says that most primaries are saturated.
   void record_saturation() { saturation_end_time_ = now_ + kSaturationWindow; }
   // Whether a takeover, or a copy of a request, may overload the cluster.
   bool is_saturated() const { return now_ < saturation_end_time_; }
@@ -131,8 +132,6 @@ class TimeoutBackoff {
   static constexpr int kStartingCommitCount = 2;
   // A takeover then costs more than a second. See journal/saturation.md.
   static constexpr Duration kSaturatedTimeout = 2 * kSecond;
-  // The load dips while commit stalls.
-  static constexpr Duration kSaturationWindow = 5 * kSecond;
 
   // At least `minimum`, and without an upper limit.
   Duration get_busy_timeout(Duration minimum) const {

@@ -20,6 +20,8 @@ inline constexpr Duration kEvictionTimeout = kSecond;
 inline constexpr Duration kProbeDuration = 2 * kMillisecond;
 // A demoted node regains its primary roles after this time without silence.
 inline constexpr Duration kDemotionDuration = kMinute;
+// How long a report of saturation holds. The load dips while commit stalls.
+inline constexpr Duration kSaturationWindow = 5 * kSecond;
 // A silent replica or a slow disk is reported sooner, by other means.
 inline constexpr Duration kAppendTimeout = 5 * kSecond;
 // Nodes that are cut off together still reach each other, so a long absence of

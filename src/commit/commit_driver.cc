@@ -1,6 +1,7 @@
 #include "commit/commit_driver.h"
 
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <utility>
@@ -52,6 +53,10 @@ std::vector<std::uint64_t> list_batch_counts(const pb::Report& report) {
     counts[report.primaries(index)] = report.batch_counts(index);
   }
   return counts;
+}
+
+bool are_most_primaries_saturated(const pb::Report& report) {
+  return 2 * report.saturated_primaries_size() > report.primaries_size();
 }
 
 }  // namespace
@@ -200,6 +205,7 @@ void CommitDriver::handle_report(const pb::Report& report) {
   // Readings must not become late while we refuse them.
   if (report.is_ingest_blocked()) reopen_end_time_ = get_max_reopen_end_time();
   control_flow(report.flow());
+  log_saturation(report);
   const std::optional<Time> gvt =
       GvtReport{report.minimum_time(), report.in_flight_count()}.get_gvt();
   in_flight_since_ =
@@ -225,6 +231,18 @@ void CommitDriver::handle_report(const pb::Report& report) {
       confirmed_wave_number_ = number;
     });
   }
+}
+
+void CommitDriver::log_saturation(const pb::Report& report) {
+  const bool is_saturated =
+      are_most_primaries_saturated(report) ||
+      (is_saturation_logged_ && context_.backoff.is_saturated());
+  if (is_saturated == std::exchange(is_saturation_logged_, is_saturated))
+    return;
+  if (!is_saturated) return spdlog::info("the cluster is no longer saturated");
+  spdlog::info("the cluster is saturated: primaries [{}] of {} are saturated",
+               fmt::join(report.saturated_primaries(), ", "),
+               report.primaries_size());
 }
 
 void CommitDriver::control_flow(const pb::FlowReport& report) {
@@ -415,7 +433,7 @@ void CommitDriver::start_wave(std::optional<Time> bulk_split_time) {
                              close_time_ - final_time_ <= kSlowBacklog);
   }
   if (const auto& flow = flow_.get_directive()) *wave.mutable_flow() = *flow;
-  wave.set_is_saturated(report_ && report_->flow().is_saturated());
+  wave.set_is_saturated(report_ && are_most_primaries_saturated(*report_));
   if (wave_number_ == 1) {
     for (std::string& source : sources_.get_holders())
       wave.add_holding_sources(std::move(source));

@@ -100,6 +100,7 @@ class CommitDriver {
   void start_wave(std::optional<Time> bulk_split_time = std::nullopt);
   void send_clock_update();
   void use_grants(Time target);
+  void log_saturation(const pb::Report& report);
   void control_flow(const pb::FlowReport& report);
   void announce_commit();
   void write_final_time(Time time,
@@ -143,6 +144,7 @@ class CommitDriver {
                         context_.memory_budget_bytes};
   Time time_limit_ = kMaxTime;
   std::optional<pb::Report> report_;
+  bool is_saturation_logged_ = context_.backoff.is_saturated();
   FlowController flow_;
   LossAnnouncer losses_{sources_};
   GrantTable grants_;

@@ -115,6 +115,8 @@ std::optional<pb::Report> ReportCollector::add_report(
     merge_gvt(wave.merged, node, report);
     merge_health(wave.merged, report);
   }
+  if (report.machine_load().is_saturated())
+    wave.merged.add_saturated_primaries(node);
   if (wave.report_count <
       (first_wave_ == 0 ? recovering_count_ : next_waves_.size()))
     return std::nullopt;

@@ -30,7 +30,6 @@ void merge_flow_report(const pb::FlowReport& report, pb::FlowReport& merged) {
     *merged.mutable_limit() = report.limit();
   }
   if (report.is_engine_full()) merged.set_is_engine_full(true);
-  if (report.is_saturated()) merged.set_is_saturated(true);
   if (report.has_delayed_time() &&
       (!merged.has_delayed_time() ||
        report.delayed_time() < merged.delayed_time())) {

@@ -254,7 +254,9 @@ std::vector<pb::Member> Membership::finish_health_check(
     member.set_is_demoted(now - node.demotion_time <
                           get_demotion_duration(context_) * 5 / 6);
     *member.mutable_load() = node.load;
-    // No quieter node has the capacity for more LPs.
+    member.mutable_load()->set_is_saturated(now - node.saturation_time <
+                                            kSaturationWindow);
+    // Most nodes cannot even keep the LPs of a noisier one.
     if (context_.backoff.is_saturated())
       member.mutable_load()->clear_stall_milliseconds();
     node.is_drained = state == pb::Member::DRAINED;
@@ -316,6 +318,13 @@ bool Membership::is_impaired(NodeIndex index) const {
                                                           entry.second);
                                                     }),
                               kMaxFaultCount));
+}
+
+void Membership::record_load(NodeIndex index, const pb::MachineLoad& load) {
+  Node& node = nodes_.at(index);
+  node.load = load;
+  if (load.is_saturated()) node.saturation_time = context_.get_running_time();
+  detector_.set_task_duration(index, load.task_microseconds() * kMicrosecond);
 }
 
 void Membership::relieve_node(NodeIndex node) {
@@ -487,6 +496,8 @@ void Membership::adopt_configuration(const pb::Configuration& configuration) {
     Node& node = nodes_[member.index()];
     node.member = member;
     node.load = member.load();
+    if (node.load.is_saturated())
+      node.saturation_time = context_.get_running_time();
     node.is_evicted = member.state() == pb::Member::EVICTED;
     node.is_drained = member.state() == pb::Member::DRAINED;
     node.demotion_time =

@@ -56,10 +56,7 @@ class Membership {
   // node.
   bool is_impaired(NodeIndex index) const;
 
-  void record_load(NodeIndex index, const pb::MachineLoad& load) {
-    nodes_.at(index).load = load;
-    detector_.set_task_duration(index, load.task_microseconds() * kMicrosecond);
-  }
+  void record_load(NodeIndex index, const pb::MachineLoad& load);
 
   // These are the last of the drained nodes to get LPs when too few others can.
   void set_lost_nodes(std::set<NodeIndex> nodes) {
@@ -97,6 +94,7 @@ class Membership {
     // When the last epoch started in which it was silent.
     Time demotion_time = kInfinitePast;
     pb::MachineLoad load;
+    Time saturation_time = kInfinitePast;
 
     pb::FailureReport report;
     Time report_time = kInfinitePast;

@@ -150,12 +150,13 @@ class PrimarySelector {
     const auto& replicas = get_replicas(configuration_, lp);
     assign_lp(lp, std::ranges::min(replicas, {}, [&](NodeIndex node) {
                 const auto is_better = [&](NodeIndex other) {
-                  return is_eligible(lp, other) && is_quieter(other, node);
+                  return is_eligible(lp, other) && can_relieve(other, node);
                 };
                 return std::tuple(
                     !is_eligible(lp, node), !has_tail(lp, node),
                     lps_[node].size() >= limit,
                     find_member(configuration_, node)->is_demoted(),
+                    get_load(node).is_saturated(),
                     std::ranges::any_of(replicas, is_better),
                     lps_[node].size());
               }));
@@ -170,7 +171,7 @@ class PrimarySelector {
     });
     for (const NodeIndex source : nodes) {
       const auto can_gain = [&](LpIndex lp, NodeIndex node) {
-        return is_quieter(node, source) && is_eligible(lp, node) &&
+        return can_relieve(node, source) && is_eligible(lp, node) &&
                has_tail(lp, node);
       };
       while (!lps_[source].empty() && shed_lp(source, limit, can_gain)) {
@@ -231,9 +232,15 @@ class PrimarySelector {
                         : 0);
   }
 
-  bool is_quieter(NodeIndex node, NodeIndex other,
-                  std::uint32_t margin = kStallMarginMilliseconds,
-                  std::uint32_t max_cpu_percent = kMaxTargetCpuPercent) const {
+  // A saturated node keeps such LPs, since a hot one may saturate any node.
+  bool can_relieve(NodeIndex node, NodeIndex other) const {
+    return !get_load(node).is_saturated() &&
+           is_quieter(node, other, kStallMarginMilliseconds,
+                      kMaxTargetCpuPercent);
+  }
+
+  bool is_quieter(NodeIndex node, NodeIndex other, std::uint32_t margin,
+                  std::uint32_t max_cpu_percent) const {
     return get_load(node).cpu_percent() <= max_cpu_percent &&
            2 * get_stall_score(node) + margin <
                get_load(other).stall_milliseconds();

@@ -184,15 +184,15 @@ void PrimaryRuntime::report_wave(const ParticipantMachine::Wave& wave,
                                is_disk_full(context_.storage.get_space()));
   *report.mutable_flow() =
       admission_.create_flow_report(report.is_ingest_blocked());
-  // A protocol thread can also be saturated on a machine with idle cores.
-  report.mutable_flow()->set_is_saturated(state_.saturation.is_saturated() ||
-                                          report.flow().limit().reason() ==
-                                              pb::FlowLimit::INGEST_RATE);
   report.set_is_revocation_overdue(grants_.is_revocation_overdue());
   // The load of a bulk step is no sign of the live load.
   if (!timeline_.is_bulk()) load_.add_load(context_.get_index(), report);
   report.set_task_duration(context_.backoff.get_task_duration());
   *report.mutable_machine_load() = state_.stalls.get_load();
+  // A protocol thread can also be saturated on a machine with idle cores.
+  report.mutable_machine_load()->set_is_saturated(
+      state_.saturation.is_saturated() ||
+      report.flow().limit().reason() == pb::FlowLimit::INGEST_RATE);
   add_warnings(report);
   // The maximum keeps the reports in order.
   reported_time_ = std::max(reported_time_, gvt.minimum_time);

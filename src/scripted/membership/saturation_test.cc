@@ -1,4 +1,5 @@
 #include <set>
+#include <vector>
 
 #include "flow/admission_queue.h"
 #include "replication/replication.pb.h"
@@ -15,21 +16,29 @@ class SaturationTest : public ClusterFixture {
     start_cluster(options);
   }
 
-  // Requests wait at node 1 for 400 ms.
-  void saturate_cluster() {
+  // Requests wait at each of `nodes` for 400 ms.
+  void saturate_nodes(const std::vector<NodeIndex>& nodes) {
     ScriptedCluster& cluster = get_cluster();
+    // Each log has all five nodes.
     set_quorum_stalled(1, true);
-    Time time = cluster.get_time() + kSecond;
-    for (const std::size_t size : {kMaxUndurableReadingCount, std::size_t{1}}) {
-      IngestBatch batch;
-      while (batch.readings.size() < size)
-        batch.readings.push_back({++time, 1, kIgnoredSequence});
-      submit_batch(1, batch);
+    for (const NodeIndex node : nodes) {
+      Time time = cluster.get_time() + kSecond;
+      const LpIndex lp = list_primary_lps(get_configuration(), node).front();
+      for (const std::size_t size :
+           {kMaxUndurableReadingCount, std::size_t{1}}) {
+        IngestBatch batch;
+        while (batch.readings.size() < size)
+          batch.readings.push_back({++time, lp, kIgnoredSequence});
+        submit_batch(node, batch);
+      }
     }
     cluster.run_for(400 * kMillisecond);
     set_quorum_stalled(1, false);
     cluster.run_for(100 * kMillisecond);
-    ASSERT_TRUE(cluster.get_service(4).get_statistics().is_saturated);
+  }
+  void saturate_cluster() {
+    saturate_nodes({0, 1, 4});
+    ASSERT_TRUE(get_cluster().get_service(4).get_statistics().is_saturated);
   }
   void suspend_node(NodeIndex node, Duration duration) {
     get_cluster().set_suspended(node, true);
@@ -58,6 +67,31 @@ TEST_F(SaturationTest, ADemotedNodeSoonRegainsItsLps) {
   saturate_cluster();
   get_cluster().run_for(3 * kSecond);
   EXPECT_EQ(get_primary(get_configuration(), 2), 2);
+}
+
+TEST_F(SaturationTest, AMinorityOfSaturatedPrimariesChangesNoTimeout) {
+  saturate_nodes({0, 1});
+  EXPECT_FALSE(get_cluster().get_service(4).get_statistics().is_saturated);
+  suspend_node(2, 450 * kMillisecond);
+  EXPECT_NE(get_primary(get_configuration(), 2), 2);
+  get_cluster().run_for(3 * kSecond);
+  EXPECT_NE(get_primary(get_configuration(), 2), 2);
+}
+
+TEST_F(SaturationTest, ANoisyPrimaryMovesToTheReplicaThatIsNotSaturated) {
+  for (int count = 0; count < 5; ++count) suspend_node(1, 90 * kMillisecond);
+  saturate_nodes({1, 2});
+  ASSERT_EQ(get_primary(get_configuration(), 1), 1);
+  // Starts an epoch.
+  set_lateness(kMillisecond);
+  get_cluster().run_for(300 * kMillisecond);
+  EXPECT_EQ(get_primary(get_configuration(), 1), 3);
+}
+
+TEST_F(SaturationTest, ASaturatedReplicaIsTheLaterSubstitute) {
+  saturate_nodes({3});
+  suspend_node(2, 450 * kMillisecond);
+  EXPECT_EQ(get_primary(get_configuration(), 2), 4);
 }
 
 TEST_F(SaturationTest, ABusyNodeGroupsItsMessages) {
