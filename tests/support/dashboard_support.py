@@ -79,6 +79,12 @@ def open_view(browser: Browser, url: str, view: str) -> None:
     browser.wait_until(lambda: browser.get_text(HEALTH) == "healthy")
 
 
+def open_trend(api: ApiClient, browser: Browser) -> None:
+    browser.open_page(f"{api.cluster.url}/#plant/object/seal")
+    browser.select_option("[name=trend]", "seal.flow")
+    browser.find_element("canvas[aria-label='Trend of seal.flow']")
+
+
 def wait_for_age(browser: Browser, selector: str) -> None:
     """Waits until `selector` is marked stale, with an age that grows."""
 

@@ -14,6 +14,7 @@
 #include "api/orders/order_list.h"
 #include "api/orders/started_body_query.h"
 #include "api/query/part_exit.h"
+#include "api/query/part_renaming.h"
 #include "api/routes.h"
 #include "base/record_codec.h"
 #include "cluster/version_history.h"
@@ -36,6 +37,8 @@ constexpr Duration kExitTimePrecision = kMillisecond;
 // The answers of earlier model versions have the time at which a bisection of
 // the whole plant ends.
 constexpr ModelVersion kFirstFollowingModelVersion = 5;
+// Only from this model version on, an answer has `renamed_to`.
+constexpr ModelVersion kFirstRenamingModelVersion = 6;
 // A part is followed from this long after its entry, with this first step.
 constexpr Duration kFirstFollowingStep = 30 * kSecond;
 constexpr std::size_t kMaxNearLpCount = 6;
@@ -477,10 +480,13 @@ class PartTracer : public std::enable_shared_from_this<PartTracer> {
     query_location({.time = time}, {}, &PartTracer::handle_probe);
   }
 
-  bool follows_part() const {
+  ModelVersion find_model_version() const {
     const pb::Genesis& genesis = context_.service.get_genesis();
-    return get_model_version(genesis, find_version(genesis, time_)) >=
-           kFirstFollowingModelVersion;
+    return get_model_version(genesis, find_version(genesis, time_));
+  }
+
+  bool follows_part() const {
+    return find_model_version() >= kFirstFollowingModelVersion;
   }
 
   // Advances in doubling steps, and reads only the LPs near the last location.
@@ -503,7 +509,21 @@ class PartTracer : public std::enable_shared_from_this<PartTracer> {
 
   void trace_exit() {
     body_["last_seen"] = format_time(*present_time_);
-    append_location({}, last_location_);
+    if (!has_origin() || order_id_ ||
+        find_model_version() < kFirstRenamingModelVersion ||
+        !plant_->get_definition().has_body_id_sensors)
+      return append_location({}, last_location_);
+    const auto header = decode_record<LocationHeader>(last_location_);
+    find_new_id(context_, responder_.get_client(),
+                {part_id_,
+                 static_cast<ObjectIndex>(header.object),
+                 {*present_time_, absent_time_},
+                 near_lps_},
+                responder_.on_result<std::optional<std::string>>(
+                    [self = shared_from_this()](const auto& id) {
+                      if (id) self->body_["renamed_to"] = *id;
+                      self->append_location({}, self->last_location_);
+                    }));
   }
 
   void handle_probe(const PlantAnswer& answer, std::string location) {
@@ -642,6 +662,7 @@ void add_part_routes(ApiContext& context) {
                              {select_greatest_result});
   register_snapshot_function(context, "order_start", find_order_start);
   register_exit_function(context);
+  register_renaming_function(context);
   register_started_body_functions(context);
   context.router.add_route(
       {.method = "GET",

@@ -262,3 +262,12 @@ def test_unsettled_result_is_labeled_and_not_called_overall(api, browser):
         text = browser.get_text(RESULT)
         assert "of difference still in the plant" in text
         assert "Overall" not in text and "Rank" not in text
+
+
+def test_comparison_counts_its_undecided_orders(api, browser):
+    orders = [{"id": "V1", "sequence": 1, "due": "2099-01-01"}]
+    alternatives = [
+        {"changes": [{"orders": orders}, *changes]} for changes in ([], [STOP_CHANGE])
+    ]
+    open_result(api, browser, horizon="10s", extension="0s", alternatives=alternatives)
+    browser.wait_for_text(RESULT, "Orders that the simulated time does not decide 1 1")

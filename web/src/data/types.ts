@@ -174,9 +174,19 @@ export interface PartAnswer extends Answer {
   exit_predicted?: true;
   last_seen?: string;
   departure?: { time: string; object: string; fate: string };
+  renamed_to?: string;
   truncated: boolean;
   /** Empty if the body left before the retained history. */
   locations: PartLocation[];
+}
+
+export interface Order {
+  id: string;
+  sequence: number;
+  source: string;
+  status: string;
+  reason?: string;
+  due?: string;
 }
 
 export type Kpis = Record<string, number | null> & {

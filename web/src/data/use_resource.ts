@@ -71,7 +71,8 @@ export function useResource<T>(
   // An answer from during a stall stays old after the stall.
   const receivedStalledSince = useMemo(() => commitStalledSince, [data]);
   const stalledSince = receivedStalledSince ?? commitStalledSince;
-  if (!state.isPolled || receivedAt === undefined) return { data, error };
+  const canChange = state.isPolled || options.followsCommit;
+  if (!canChange || receivedAt === undefined) return { data, error };
   if (options.followsCommit && stalledSince !== undefined) {
     const staleSince = Math.min(stalledSince, receivedAt);
     return { data, error, staleSince };

@@ -3,13 +3,24 @@ import { Table } from "../common/components";
 import { formatDateTime, formatNumber } from "../common/format";
 import { PageLink, PlantLink } from "../common/links";
 import { ResourceCard } from "../common/resource_card";
-import type { Alarm, Alarms } from "../data/types";
+import type { Alarm, Alarms, SensorValue } from "../data/types";
 import { type RevisionHistory, useReadingUnit } from "./reading_unit";
-import { formatValue } from "./sensor_list";
+import { formatValue, roundValue } from "./sensor_list";
 import { type TimeSelection, useInstant } from "./time_selection";
 
 // The request reads the whole plant.
 const POLL_INTERVAL_MS = 5000;
+
+/** Marks a rounded value, which may equal the limit that it has crossed. */
+function AlarmValue(props: { value: SensorValue; unit?: string }): VNode {
+  const rounded = roundValue(props.value, {});
+  return (
+    <b class="error" title={String(props.value)}>
+      {rounded !== props.value && "≈ "}
+      {formatValue(rounded, props.unit)}
+    </b>
+  );
+}
 
 function AlarmRow(props: { alarm: Alarm; history: RevisionHistory }): VNode {
   const { alarm, history } = props;
@@ -25,7 +36,7 @@ function AlarmRow(props: { alarm: Alarm; history: RevisionHistory }): VNode {
     <>
       <p class="row spread">
         <PageLink to={{ kind: "object", name: object }}>{sensor}</PageLink>
-        {value != null && <b class="error">{formatValue(value, unit)}</b>}
+        {value != null && <AlarmValue value={value} unit={unit} />}
       </p>
       <p class="note">
         at <PlantLink kind="object" name={station} /> since{" "}

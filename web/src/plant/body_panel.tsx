@@ -1,10 +1,12 @@
 import type { VNode } from "preact";
-import { Card, ConsistencyLabel, Table } from "../common/components";
+import { ConsistencyLabel, Table } from "../common/components";
 import { formatDateTime, formatIdentifier } from "../common/format";
 import { PlantLink } from "../common/links";
 import { ResourceCard } from "../common/resource_card";
-import type { PartAnswer, PartLocation } from "../data/types";
-import type { Resource } from "../data/use_resource";
+import { formatQuery } from "../data/api";
+import type { Order, PartAnswer, PartLocation } from "../data/types";
+import { type Resource, useResource } from "../data/use_resource";
+import type { TimeSelection } from "./time_selection";
 
 const FLAG_DESCRIPTIONS = {
   unlocated: "A sensor saw another body here; the real position is unknown",
@@ -61,6 +63,13 @@ function BodyPosition({ body }: { body: PartAnswer }): VNode {
       </p>
     );
   }
+  if (body.renamed_to) {
+    return (
+      <p class="position">
+        Got the real ID <PlantLink kind="body" name={body.renamed_to} />
+      </p>
+    );
+  }
   if (!body.present) {
     return (
       <p class="position">
@@ -79,17 +88,49 @@ function BodyPosition({ body }: { body: PartAnswer }): VNode {
   );
 }
 
+/** Shows the order of a body that has not been in the plant. */
+function AbsentBodyPanel(props: {
+  id: string;
+  selection: TimeSelection;
+}): VNode {
+  const { id, selection } = props;
+  const at = selection.isForecast ? undefined : selection.time;
+  const list = useResource<{ orders: Order[] }>(
+    `v1/orders${formatQuery({ at })}`,
+  );
+  const order = list.data?.orders.find(
+    (entry) => entry.id.toUpperCase() === id.toUpperCase(),
+  );
+  return (
+    <ResourceCard title={`Body ${id}`} resource={list}>
+      {() =>
+        order ? (
+          <Table
+            rows={[
+              ["order", order.id],
+              ["status", order.status],
+              ["reason", order.reason],
+              ["source", <PlantLink kind="object" name={order.source} />],
+              ["sequence", String(order.sequence)],
+              ["due", order.due && formatDateTime(order.due)],
+            ].filter(([, value]) => value !== undefined)}
+          />
+        ) : (
+          <p>No body with this ID was found at or before the selected time.</p>
+        )
+      }
+    </ResourceCard>
+  );
+}
+
 export function BodyPanel(props: {
   id: string;
+  selection: TimeSelection;
   body: Resource<PartAnswer>;
 }): VNode {
   const { id, body } = props;
   if (body.error?.status === 404) {
-    return (
-      <Card title={`Body ${id}`}>
-        <p>No body with this ID was found at or before the selected time.</p>
-      </Card>
-    );
+    return <AbsentBodyPanel key={id} id={id} selection={props.selection} />;
   }
   return (
     <ResourceCard

@@ -75,6 +75,7 @@ export function LossCard(props: {
   const isRequested = request.path === path;
   const report = useResource<LossReport>(isRequested ? path : undefined, {
     revision: String(request.count),
+    followsCommit: to === undefined,
   });
   return (
     <Card title="Losses by cause">

@@ -1,4 +1,5 @@
 import type { VNode } from "preact";
+import { useState } from "preact/hooks";
 import { ConsistencyLabel, StatusLabel, Table } from "../common/components";
 import { formatDateTime, formatIdentifier } from "../common/format";
 import { PlantLink } from "../common/links";
@@ -79,6 +80,8 @@ export function ObjectPanel(props: {
   const catalog = useResource<{ sensors: Sensor[] }>(
     formatCatalogPath(name, props.history.revision),
   );
+  // Outside the card, whose content is removed while another time loads.
+  const [trendName, setTrendName] = useState("");
   return (
     <ResourceCard
       title={name}
@@ -106,7 +109,8 @@ export function ObjectPanel(props: {
                   history={props.history}
                 />
                 <SensorTrend
-                  key={name}
+                  name={trendName}
+                  onChange={setTrendName}
                   sensors={sensors}
                   selection={selection}
                 />

@@ -35,6 +35,7 @@ import { RenameNotice } from "./rename_notice";
 import { StatusHistory } from "./status_history";
 import type { TimeSelection } from "./time_selection";
 import { TimeSlider } from "./time_slider";
+import { useAreaRename } from "./use_area_rename";
 
 const MAX_LISTED_OBJECT_COUNT = 200;
 
@@ -138,6 +139,7 @@ export function PlantView(props: {
     geometry.objects[geometry.objectIndexes.get(objectName ?? "") ?? -1];
   const areaName = kind === "area" ? name : undefined;
   const area = geometry.areas.find((entry) => entry.name === areaName);
+  useAreaRename(geometry, areaName);
   const history = { revision: geometry.revision, versions: status.versions };
   const mapClass = map.staleSince ? "stale" : "";
   const renderMapCard = (
@@ -212,7 +214,7 @@ export function PlantView(props: {
           </>
         ) : kind === "body" ? (
           <>
-            <BodyPanel id={name} body={body} />
+            <BodyPanel id={name} selection={selection} body={body} />
             {!selection.time && body.data?.present && (
               <BodyCorrectionCard key={name} id={body.data.id} />
             )}

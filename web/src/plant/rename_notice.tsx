@@ -46,14 +46,14 @@ export function RenameNotice(props: {
       setError(
         `The object that was selected as "${name}" is not in the plant at this time; another one was given its name.`,
       );
-    } else if (
-      objectIndexes.has(tracedName) &&
-      (tracedName !== name || kind !== "object")
-    ) {
-      const selected_as = tracedName === name ? undefined : name;
+      return;
+    }
+    const isRenamed = tracedName !== name && objectIndexes.has(tracedName);
+    if (isRenamed || kind !== "object") {
+      const selected_as = isRenamed ? name : undefined;
       replaceLocation({
         kind: "object",
-        name: tracedName,
+        name: isRenamed ? tracedName : name,
         parameters: { named_at: undefined, selected_as },
       });
     }

@@ -11,7 +11,10 @@ import { type RevisionHistory, useReadingUnit } from "./reading_unit";
 const SIGNIFICANT_DIGITS = 6;
 
 /** Keeps all digits if the rounded value would seem to be at a limit. */
-function roundValue(value: SensorValue, { min, max }: Sensor): SensorValue {
+export function roundValue(
+  value: SensorValue,
+  { min, max }: Pick<Sensor, "min" | "max">,
+): SensorValue {
   if (typeof value !== "number" || Number.isInteger(value)) return value;
   const roundNumber = (number?: number): number =>
     Number(number?.toPrecision(SIGNIFICANT_DIGITS));

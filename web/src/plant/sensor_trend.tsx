@@ -1,5 +1,4 @@
 import type { VNode } from "preact";
-import { useState } from "preact/hooks";
 import { SelectField } from "../common/controls";
 import { formatNumber, formatTimeRange } from "../common/format";
 import { ResourceView } from "../common/resource_card";
@@ -94,18 +93,19 @@ function TrendView(props: { sensor: Sensor; selection: TimeSelection }): VNode {
 export function SensorTrend(props: {
   sensors: Sensor[];
   selection: TimeSelection;
+  name: string;
+  onChange: (name: string) => void;
 }): VNode | null {
-  const [name, setName] = useState("");
   const sensors = props.sensors.filter(({ kind }) => kind === "analog");
-  const sensor = sensors.find((entry) => entry.name === name);
+  const sensor = sensors.find((entry) => entry.name === props.name);
   if (sensors.length === 0) return null;
   return (
     <div class="column trend">
       <SelectField
         name="trend"
         label="Trend"
-        value={name}
-        onChange={setName}
+        value={sensor?.name ?? ""}
+        onChange={props.onChange}
         options={[
           ["", "none"],
           ...sensors.map((x): [string, string] => [x.name, x.name]),

@@ -7,6 +7,7 @@ import type {
   Target,
   Totals,
 } from "../data/types";
+import { countUndecidedOrders } from "./due_orders";
 import {
   describeDeparture,
   describeTarget,
@@ -113,7 +114,13 @@ export function ComparisonTable(props: {
     ]);
   }
   if (alternatives.some(({ orders }) => orders)) {
-    rows.push(["Orders probably late", (entry) => entry.late_order_count]);
+    rows.push(
+      ["Orders probably late", (entry) => entry.late_order_count],
+      [
+        "Orders that the simulated time does not decide",
+        ({ orders = [] }) => countUndecidedOrders(orders),
+      ],
+    );
   }
   for (const [kpi, { label }] of Object.entries(KPIS)) {
     rows.push([

@@ -7,15 +7,17 @@ import { formatRunCount } from "./result_answers";
 
 const MAX_ROW_COUNT = 100;
 
+export function countUndecidedOrders(orders: DueEstimate[]): number {
+  return orders.filter((order) => order.on_time_probability === null).length;
+}
+
 /** Lists the orders that are late in some run, in the order of their due times. */
 export function DueOrderTable({ result }: { result: ScenarioResult }): VNode {
   const { orders = [], replication_count: runCount } = result;
   const endangered = orders.filter(
     (order) => (order.on_time_probability ?? 1) < 1,
   );
-  const unknownCount = orders.filter(
-    (order) => order.on_time_probability === null,
-  ).length;
+  const unknownCount = countUndecidedOrders(orders);
   const hasBaseline = orders.some(({ baseline }) => baseline);
   const formatOnTime = (estimate?: DueEstimate): string =>
     estimate?.on_time_probability == null
