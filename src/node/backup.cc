@@ -103,7 +103,7 @@ absl::Status copy_cluster_records(const ClientOptions& options,
       archive.directory, commit_point));
   TWINWARP_RETURN_IF_ERROR(status);
   TWINWARP_ASSIGN_OR_RETURN(archive.table_files,
-                            list_table_files(archive.directory));
+                            list_record_files(archive.directory));
   archive.records_time = commit_point;
   return absl::OkStatus();
 }
@@ -192,7 +192,7 @@ absl::Status start_backup(RetryingClient& client, BackupCopier& copier,
   const BackupInterval stored =
       BackupReader(cluster).extend_interval({time, time});
   const bool has_history = stored.last_time > time;
-  if (has_history) archive.interval = stored;
+  archive.interval = has_history ? stored : BackupInterval{time, time};
   if (fs::exists(cluster.directory / "segments")) {
     fmt::print(stderr,
                "warning: \"{}\" has segments but no manifest.json; the new one "

@@ -90,7 +90,7 @@ struct BackupArchive {
   // The backup has every series claim, late reading, token and audit entry that
   // the cluster had confirmed when this time was committed.
   Time records_time = 0;
-  // See list_table_files.
+  // See list_record_files.
   std::set<std::string> table_files;
 };
 

@@ -8,9 +8,11 @@
 
 #include "absl/strings/ascii.h"
 #include "absl/strings/escaping.h"
+#include "absl/strings/str_join.h"
 #include "base/files.h"
 #include "late_archive/late_block.h"
 #include "node/cluster_operations.h"
+#include "node/table_backup.h"
 
 namespace twinwarp {
 namespace {
@@ -20,10 +22,45 @@ namespace fs = std::filesystem;
 // In each run, chosen at random. About 100 MB.
 constexpr std::size_t kVerifiedLatePageCount = 256;
 
+// The keys of the pages that the backup must have.
+constexpr char kLateIndexFile[] = "late-readings.index";
+
 class LatePageFiles {
  public:
   explicit LatePageFiles(const fs::path& backup_directory)
-      : directory_(backup_directory / "late-readings") {}
+      : directory_(backup_directory / "late-readings"),
+        index_path_(backup_directory / kLateIndexFile) {}
+
+  // Returns the keys of the index that have no file.
+  absl::StatusOr<std::set<std::string>> list_lost_keys() const {
+    std::set<std::string> keys;
+    if (!fs::exists(index_path_)) return keys;
+    TWINWARP_ASSIGN_OR_RETURN(const std::string index, read_file(index_path_));
+    for (std::size_t offset = 0; offset + LateBlockId::kKeySize <= index.size();
+         offset += LateBlockId::kKeySize) {
+      std::string key = index.substr(offset, LateBlockId::kKeySize);
+      if (!fs::exists(get_path(key))) keys.insert(std::move(key));
+    }
+    return keys;
+  }
+
+  // Lists all files and lost keys in the index, and then deletes the files of
+  // `obsolete_keys`.
+  absl::Status update_index(const std::set<std::string>& obsolete_keys) const {
+    TWINWARP_ASSIGN_OR_RETURN(std::set<std::string> keys, list_keys());
+    TWINWARP_ASSIGN_OR_RETURN(std::set<std::string> lost_keys,
+                              list_lost_keys());
+    keys.merge(lost_keys);
+    if (keys.empty()) return absl::OkStatus();
+    for (const std::string& key : obsolete_keys) keys.erase(key);
+    TWINWARP_RETURN_IF_ERROR(
+        write_file_durably(index_path_, absl::StrJoin(keys, "")));
+    for (const std::string& key : obsolete_keys) {
+      if (fs::exists(get_path(key)))
+        TWINWARP_RETURN_IF_ERROR(remove_file_durably(get_path(key)));
+    }
+    return absl::OkStatus();
+  }
 
   absl::StatusOr<std::set<std::string>> list_keys() const {
     std::set<std::string> keys;
@@ -59,8 +96,8 @@ class LatePageFiles {
     return write_file_durably(get_path(page.key()), page.readings());
   }
 
-  // Deletes the page `key` if `other_keys` have all its readings.
-  absl::Status remove_redundant_page(
+  // Whether `other_keys` have all readings of the page `key`.
+  absl::StatusOr<bool> is_redundant_page(
       const std::string& key, const std::set<std::string>& other_keys) const {
     TWINWARP_ASSIGN_OR_RETURN(std::vector<Reading> remaining, read_page(key));
     for (const std::string& other_key : other_keys) {
@@ -70,11 +107,7 @@ class LatePageFiles {
                                   std::back_inserter(remaining),
                                   is_archived_before);
     }
-    return remaining.empty() ? remove_page(key) : absl::OkStatus();
-  }
-
-  absl::Status remove_page(const std::string& key) const {
-    return remove_file_durably(get_path(key));
+    return remaining.empty();
   }
 
  private:
@@ -83,6 +116,7 @@ class LatePageFiles {
   }
 
   fs::path directory_;
+  fs::path index_path_;
 };
 
 // Returns the keys of the copied pages.
@@ -159,18 +193,49 @@ absl::Status back_up_late_readings(const ClientOptions& options,
       const std::set<std::string> new_keys,
       copy_late_pages(options, retry_timeout, files, known_pages));
 
+  TWINWARP_ASSIGN_OR_RETURN(std::set<std::string> obsolete_keys,
+                            files.list_lost_keys());
+  std::erase_if(obsolete_keys, [&](const std::string& key) {
+    return select_overlapping_keys(new_keys, LateBlockId::parse_key(key).range)
+        .empty();
+  });
   absl::Status status;
   for (const std::string& key : old_keys) {
     if (new_keys.contains(key)) continue;
     const std::set<std::string> successors =
         select_overlapping_keys(new_keys, LateBlockId::parse_key(key).range);
     if (successors.empty() && !damaged_keys.contains(key)) continue;
-    const absl::Status removal = files.remove_redundant_page(key, successors);
-    status.Update(absl::IsDataLoss(removal) && !successors.empty()
-                      ? files.remove_page(key)
-                      : removal);
+    absl::StatusOr<bool> is_redundant =
+        files.is_redundant_page(key, successors);
+    if (absl::IsDataLoss(is_redundant.status()) && !successors.empty())
+      is_redundant = true;
+    status.Update(is_redundant.status());
+    if (is_redundant.value_or(false)) obsolete_keys.insert(key);
   }
+  status.Update(files.update_index(obsolete_keys));
+  print_lost_page_warning(backup_directory);
   return status;
+}
+
+void print_lost_page_warning(const fs::path& backup_directory) {
+  const auto keys = LatePageFiles(backup_directory).list_lost_keys();
+  if (!keys.ok()) {
+    fmt::print(stderr, "warning: {}\n", std::string(keys.status().message()));
+  } else if (!keys->empty()) {
+    fmt::print(stderr,
+               "warning: the backup has lost {} files of late readings, such "
+               "as \"late-readings/{}\"\n",
+               keys->size(), absl::BytesToHexString(*keys->begin()));
+  }
+}
+
+absl::StatusOr<std::set<std::string>> list_record_files(
+    const fs::path& backup_directory) {
+  TWINWARP_ASSIGN_OR_RETURN(std::set<std::string> names,
+                            list_table_files(backup_directory));
+  if (fs::exists(backup_directory / kLateIndexFile))
+    names.insert(kLateIndexFile);
+  return names;
 }
 
 absl::StatusOr<std::size_t> copy_late_blocks(Storage& storage,
@@ -203,6 +268,7 @@ absl::StatusOr<std::size_t> copy_late_blocks(Storage& storage,
       TWINWARP_RETURN_IF_ERROR(files.write_page(page));
     }
   }
+  TWINWARP_RETURN_IF_ERROR(files.update_index({}));
   return damaged_count;
 }
 

@@ -5,6 +5,7 @@
 
 #include <filesystem>
 #include <functional>
+#include <set>
 
 #include "client/http_client.h"
 #include "storage/storage.h"
@@ -17,6 +18,13 @@ namespace twinwarp {
 absl::Status back_up_late_readings(
     const ClientOptions& options, const std::filesystem::path& backup_directory,
     Duration retry_timeout);
+
+// Warns if a page that an earlier run has copied has no file.
+void print_lost_page_warning(const std::filesystem::path& backup_directory);
+
+// Returns list_table_files and the index of the pages.
+absl::StatusOr<std::set<std::string>> list_record_files(
+    const std::filesystem::path& backup_directory);
 
 // Copies the readings in the late archive of a stopped voter, and keeps all
 // pages of the backup. Returns the number of damaged blocks.

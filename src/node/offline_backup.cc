@@ -281,7 +281,7 @@ absl::Status copy_voter_records(const OfflineHistory& history,
   if (!claims.claims().empty())
     TWINWARP_RETURN_IF_ERROR(archive.write_series_claims(claims));
   TWINWARP_ASSIGN_OR_RETURN(std::set<std::string> names,
-                            list_table_files(archive.directory));
+                            list_record_files(archive.directory));
   archive.table_files.merge(names);
   if (!may_lack_records(history)) {
     archive.records_time =

@@ -400,9 +400,11 @@ void print_record_warnings(const BackupArchive& archive, Time restored_time) {
     if (fs::exists(archive.directory / name)) continue;
     fmt::print(stderr,
                "warning: the backup has lost its file \"{}\", so the restored "
-               "cluster lacks those tokens, revocations or audit entries\n",
+               "cluster may lack tokens, revocations, audit entries or late "
+               "readings\n",
                name);
   }
+  print_lost_page_warning(archive.directory);
 }
 
 void print_token_warning(const BackupArchive& archive,

@@ -19,8 +19,15 @@ constexpr const char* kForeignIdsFunction = "foreign_ids";
 
 enum class IdKind : std::uint8_t { kBody, kOrder };
 
-// `argument` is {"kind", "areas"}. Returns an array of the PartId of each body
-// or order outside those areas.
+struct ListedId {
+  enum class Origin : std::uint64_t { kForeignOrder, kForeignBody, kOwnOrder };
+
+  plant::PartId id;
+  Origin origin = Origin::kForeignOrder;
+};
+
+// `argument` is {"kind", "areas"}. Returns a ListedId for each body or order
+// outside those areas, and with IdKind::kOrder for each order inside them.
 std::string list_foreign_ids(const PlantVersion& version,
                              const Snapshot& snapshot,
                              std::string_view argument) {
@@ -29,22 +36,27 @@ std::string list_foreign_ids(const PlantVersion& version,
   const auto selection = nlohmann::json::parse(argument);
   const std::set<std::string> areas = selection.at("areas");
   const plant::PlantDefinition& plant = version.get_definition();
-  std::string result;
-  const auto append_id = [&](ObjectIndex object, const plant::PartId& id) {
-    if (!areas.contains(plant.areas[plant.objects[object].area]))
-      append_record(result, id);
-  };
   const bool is_plan = selection.at("kind") == IdKind::kOrder;
+  std::string result;
+  const auto append_id = [&](ObjectIndex object, const plant::PartId& id,
+                             ListedId::Origin origin =
+                                 ListedId::Origin::kForeignBody) {
+    if (!areas.contains(plant.areas[plant.objects[object].area])) {
+      append_record(result, ListedId{id, origin});
+    } else if (is_plan && origin == ListedId::Origin::kForeignOrder) {
+      append_record(result, ListedId{id, ListedId::Origin::kOwnOrder});
+    }
+  };
   for (const SourceOrder& entry : list_body_orders(version, snapshot)) {
     // An inventory with the ID of an unstarted order would start it.
     if (is_plan || entry.order.status != plant::OrderStatus::kStarted)
-      append_id(entry.source, entry.order.id);
+      append_id(entry.source, entry.order.id, ListedId::Origin::kForeignOrder);
   }
-  if (is_plan) return result;
   for (const ObjectState& state : snapshot.objects) {
     const plant::StateView view(state.bytes);
     for (const plant::PartId& id : plant::list_part_ids(view))
       append_id(state.object, id);
+    if (is_plan) continue;
     // Its sink would take back the job.
     view.visit_records<plant::DepartureRecord>(
         [&](std::uint32_t, const plant::DepartureRecord& departure) {
@@ -82,15 +94,22 @@ absl::Status check_taken_ids(const Token& token, IdKind kind,
     if (const auto id = find_taken_id(plant, reading))
       taken_ids.insert(encode_record(*id));
   }
-  for (std::string_view result : foreign_ids) {
-    while (!result.empty()) {
-      const auto id = consume_record<plant::PartId>(result);
-      if (!taken_ids.contains(encode_record(id))) continue;
-      return absl::PermissionDeniedError(fmt::format(
-          "the twin has the {} id={} outside the areas of token \"{}\"",
-          kind == IdKind::kBody ? "body or order" : "order",
-          quote_text(id.format_text()), token.name));
-    }
+  const auto entries = decode_records<ListedId>(foreign_ids);
+  // An order still corrects its body after that has left the source's area.
+  absl::flat_hash_set<std::string> own_ids;
+  for (const auto& [id, origin] : entries) {
+    if (origin == ListedId::Origin::kOwnOrder)
+      own_ids.insert(encode_record(id));
+  }
+  for (const auto& [id, origin] : entries) {
+    const std::string key = encode_record(id);
+    const bool is_order = origin == ListedId::Origin::kForeignOrder;
+    if (!taken_ids.contains(key) || (!is_order && own_ids.contains(key)))
+      continue;
+    return absl::PermissionDeniedError(fmt::format(
+        "the twin has the {} id={} outside the areas of token \"{}\"",
+        is_order && kind == IdKind::kOrder ? "order" : "body or order",
+        quote_text(id.format_text()), token.name));
   }
   return absl::OkStatus();
 }

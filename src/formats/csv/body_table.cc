@@ -85,28 +85,40 @@ std::string_view remove_zero_fraction(std::string_view id) {
 }
 
 ConstraintColumns::ConstraintColumns(const CsvHeader& header,
+                                     std::set<std::size_t> used_columns,
                                      std::string_view inactive_pattern,
                                      std::string advice)
     : header_(header),
+      used_columns_(std::move(used_columns)),
       advice_(std::move(advice)),
       inactive_status_(fmt::format("(?i){}", inactive_pattern)),
+      inactive_word_(
+          fmt::format(R"((?i)(^|\PL)({})($|\PL))", inactive_pattern)),
       quantities_(list_matching_columns(
           header,
           ".*(quantity|qty|menge).*|count|units|pieces|pcs|lot_?size|anzahl")),
-      statuses_(list_matching_columns(header, ".*status|(.*_|order)?state")),
+      statuses_(
+          list_matching_columns(header, ".*status.*|(.*_|order)?state(_.*)?")),
       flags_(list_matching_columns(
           header,
-          fmt::format("(is_?)?({}|deletion)(_?flag)?", inactive_pattern))) {}
+          fmt::format(
+              R"((is_?)?({}|deletion|cancellation)(_?(flag|at|on|date))?\W*)",
+              inactive_pattern))),
+      activity_flags_(list_matching_columns(
+          header, R"((is_?)?(active|enabled|valid)(_?flag)?\W*)")) {}
 
-absl::Status ConstraintColumns::check_repeated_columns(
-    std::set<std::size_t> used_columns) const {
+absl::Status ConstraintColumns::check_repeated_columns() const {
+  // pandas renames the second column "id" to "id.1".
+  static const RE2 kRepetitionSuffix(R"(\.\d+$)");
+  std::set<std::size_t> used_columns = used_columns_;
   used_columns.insert(quantities_.begin(), quantities_.end());
   used_columns.insert(statuses_.begin(), statuses_.end());
   std::map<std::string, std::size_t> columns_by_name;
   for (std::size_t column = 0; column < header_.names.size(); ++column) {
+    std::string name = header_.names[column];
+    RE2::Replace(&name, kRepetitionSuffix, "");
     const std::size_t first =
-        columns_by_name
-            .try_emplace(remove_separators(header_.names[column]), column)
+        columns_by_name.try_emplace(remove_separators(name), column)
             .first->second;
     if (first == column || !used_columns.contains(first)) continue;
     return absl::InvalidArgumentError(fmt::format(
@@ -133,14 +145,27 @@ absl::Status ConstraintColumns::check_row(const CsvRow& row,
     }
   }
   if (body_count == 0) return absl::OkStatus();
-  for (const std::size_t column : select_columns(statuses_, row)) {
-    if (RE2::FullMatch(row.cells[column], inactive_status_))
+  for (std::size_t column = 0;
+       column < std::min(row.cells.size(), header_.names.size()); ++column) {
+    if (!used_columns_.contains(column) && !header_.is_comment_column(column) &&
+        RE2::FullMatch(row.cells[column], inactive_status_))
       return create_error(column, advice_);
   }
-  static const RE2 kUnsetFlag(
-      R"((?i)|-|0(\.0)?|no?|nein|f(alse|alsch)?|null|none)");
+  static const RE2 kNegation(R"((?i)(^|\PL)(not?|non|nicht|to[ _]be)\PL)");
+  for (const std::size_t column : select_columns(statuses_, row)) {
+    if (RE2::PartialMatch(row.cells[column], inactive_word_) &&
+        !RE2::PartialMatch(row.cells[column], kNegation))
+      return create_error(column, advice_);
+  }
+  static const RE2 kFalse(R"((?i)0(\.0)?|no?|nein|f(alse|alsch)?)");
+  for (const std::size_t column : select_columns(activity_flags_, row)) {
+    if (RE2::FullMatch(row.cells[column], kFalse))
+      return create_error(column, advice_);
+  }
+  static const RE2 kUnsetFlag("(?i)|-|null|none|na[nt]|n/a");
   for (const std::size_t column : select_columns(flags_, row)) {
-    if (!RE2::FullMatch(row.cells[column], kUnsetFlag))
+    if (!RE2::FullMatch(row.cells[column], kUnsetFlag) &&
+        !RE2::FullMatch(row.cells[column], kFalse))
       return create_error(column, advice_);
   }
   return absl::OkStatus();
@@ -150,9 +175,10 @@ RowNumberDetector::RowNumberDetector(const CsvHeader& header,
                                      std::size_t id_column,
                                      const std::set<std::size_t>& used_columns)
     : header_(header), id_column_(id_column) {
-  if (header.names[id_column] != "id") return;
+  const std::string name = remove_separators(header.names[id_column]);
+  if (name == "vin" || name == "bodyid") return;
   body_columns_ = list_matching_columns(
-      header, "(body|vin)(_?(id|no|nr|number))?|part(_?id)?");
+      header, R"((body|vin)(_?(id|no|nr|number|#))?_?|part(_?id)?)");
   candidates_.resize(header.names.size());
   for (std::size_t column = 0; column < candidates_.size(); ++column) {
     candidates_[column].is_excluded =
@@ -174,7 +200,7 @@ absl::Status RowNumberDetector::add_row(const CsvRow& row) {
     const std::string& cell = row.cells[column];
     const bool may_be_style =
         header_.names[column] == "body" || header_.names[column] == "part";
-    if (number &&
+    if ((number || header_.names[id_column_] != "id") &&
         (may_be_style ? is_other_id(cell)
                       : remove_zero_fraction(cell) != remove_zero_fraction(id)))
       return create_error(column);

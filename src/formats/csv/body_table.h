@@ -46,35 +46,41 @@ class ConstraintColumns {
  public:
   // `inactive_pattern` is a regular expression for the statuses of such a row,
   // and `advice` follows such a status in the error.
-  ConstraintColumns(const CsvHeader& header, std::string_view inactive_pattern,
-                    std::string advice);
+  ConstraintColumns(const CsvHeader& header, std::set<std::size_t> used_columns,
+                    std::string_view inactive_pattern, std::string advice);
 
   const std::vector<std::size_t>& get_quantities() const { return quantities_; }
 
   // Fails if one of these columns or of `used_columns` occurs twice.
-  absl::Status check_repeated_columns(std::set<std::size_t> used_columns) const;
+  absl::Status check_repeated_columns() const;
   // Fails if `row` has a quantity other than `body_count`, or has a body and an
   // inactive status.
   absl::Status check_row(const CsvRow& row, std::uint64_t body_count) const;
 
  private:
   const CsvHeader& header_;
+  const std::set<std::size_t> used_columns_;
   const std::string advice_;
   const RE2 inactive_status_;
+  // Such a status within a longer text.
+  const RE2 inactive_word_;
   std::vector<std::size_t> quantities_;
   std::vector<std::size_t> statuses_;
   // Named after an inactive status, such as "Deleted".
   std::vector<std::size_t> flags_;
+  // Such as "Active".
+  std::vector<std::size_t> activity_flags_;
 };
 
-// Detects a column "ID" that is the key of a database table, while another
-// column has the bodies' IDs.
+// Detects a column such as "ID" or "Order" that is the key of a database table,
+// while another column has the bodies' IDs.
 class RowNumberDetector {
  public:
   RowNumberDetector(const CsvHeader& header, std::size_t id_column,
                     const std::set<std::size_t>& used_columns);
 
-  // Fails if the ID is an integer, and differs from a column such as "VIN".
+  // Fails if the ID differs from a column such as "VIN". In the column "ID",
+  // only an integer does.
   absl::Status add_row(const CsvRow& row);
   // Fails if the IDs count the rows, and an unused column has body IDs.
   absl::Status check_table() const;

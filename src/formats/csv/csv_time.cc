@@ -120,7 +120,9 @@ absl::StatusOr<absl::CivilSecond> convert_to_civil(const TimeFields& fields,
                                                    std::string_view cell,
                                                    const TimeFormat& format) {
   const bool is_year_first =
-      fields.first.size() == 4 && absl::ascii_isdigit(fields.first[0]);
+      (fields.first.size() == 4 ||
+       (format.date_order == "ymd" && fields.third.size() <= 2)) &&
+      absl::ascii_isdigit(fields.first[0]);
   if (needs_date_order(fields) && format.date_order.empty() &&
       parse_digits(fields.first) != parse_digits(fields.second)) {
     return create_option_error(cell,

@@ -17,7 +17,7 @@ struct TimeFormat {
   // For numbers: "s", "ms", "us" or "ns" since the Unix epoch, or "excel" for
   // local days since 1899-12-30, or "wincc" for millionths of those days.
   std::string unit;
-  // "dmy" or "mdy", for numeric dates that end with the year.
+  // "dmy" or "mdy", for numeric dates that end with the year, or "ymd".
   std::string date_order;
   // Whether dates with points are "dmy", regardless of `date_order`.
   bool has_dmy_dotted_dates = false;

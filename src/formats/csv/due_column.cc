@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 #include <re2/re2.h>
 
+#include "absl/strings/match.h"
+#include "absl/time/clock.h"
 #include "formats/csv/body_table.h"
 #include "formats/csv/csv_layout.h"
 
@@ -45,6 +47,9 @@ absl::StatusOr<DueColumn> DueColumn::open_column(
   first_field = normalize_name(first_field);
   if (first_field == "dd") due.format_.date_order = "dmy";
   if (first_field == "mm") due.format_.date_order = "mdy";
+  if (first_field == "yy" && !absl::StartsWithIgnoreCase(unit, "yyyy"))
+    due.format_.date_order = "ymd";
+  due.has_layout_ = !due.format_.date_order.empty();
   return due;
 }
 
@@ -60,6 +65,21 @@ absl::StatusOr<std::string> DueColumn::convert_cell(
         "\"{:.40}\" may start with the day or the month; write the year first, "
         "or name the column \"due (dd/mm/yyyy)\" or \"due (mm/dd/yyyy)\"",
         cell));
+  }
+  if (!has_layout_) {
+    utc_format.date_order = "ymd";
+    const auto get_distance = [now = absl::Now()](Time time) {
+      return absl::AbsDuration(absl::FromUnixNanos(time) - now);
+    };
+    const absl::StatusOr<Time> other_time = parse_csv_time(cell, utc_format);
+    if (other_time.ok() &&
+        get_distance(*other_time) < get_distance(*utc_time)) {
+      return absl::InvalidArgumentError(fmt::format(
+          "\"{:.40}\" may start or end with the year; write its four digits, "
+          "or "
+          "name the column \"due (yy-mm-dd)\" or \"due (dd/mm/yy)\"",
+          cell));
+    }
   }
   const auto format_fields = [&](const char* layout) {
     return absl::FormatTime(layout, absl::FromUnixNanos(*utc_time),

@@ -27,6 +27,8 @@ class DueColumn {
  private:
   // Has a zone only if the column's name has one.
   TimeFormat format_;
+  // Whether the column's name gives the order of the fields of a date.
+  bool has_layout_ = false;
   // What the column's name has instead of a zone or a layout.
   std::string unknown_zone_;
 };

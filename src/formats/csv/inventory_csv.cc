@@ -23,7 +23,7 @@ std::optional<std::size_t> find_body_column(const CsvHeader& header) {
 
 // A body that is blocked or on hold is still in its object.
 constexpr std::string_view kAbsentBodyPattern =
-    "cancel(l?ed)?|deleted?|void(ed)?|removed|shipped|storniert";
+    "cancel(l?ed)?|deleted?|void(ed)?|removed|shipped|scrapped|storniert";
 
 }  // namespace
 
@@ -40,6 +40,15 @@ absl::StatusOr<std::vector<plant::InventoryRow>> parse_inventory_csv(
   const std::size_t object_column = find_location_column(header).value_or(0);
   const std::size_t id_column = find_body_column(header).value_or(0);
   const auto position_column = header.find_column({"position"});
+  if (!position_column) {
+    for (const std::size_t column : list_matching_columns(
+             header,
+             R"((.*_)?(pos|position|slot)(_?(no|nr|number|index))?[\W_]*)")) {
+      return create_column_error(
+          header, header.row.number, column,
+          "may be the order of the bodies; name it position");
+    }
+  }
   header.is_valid_row = [&](const CsvRow& row) {
     return plant::PartId::parse_text(row.get_cell(id_column)).has_value() &&
            !row.get_cell(object_column).empty();
@@ -47,8 +56,9 @@ absl::StatusOr<std::vector<plant::InventoryRow>> parse_inventory_csv(
   std::set<std::size_t> used_columns = {object_column, id_column};
   if (position_column) used_columns.insert(*position_column);
   const ConstraintColumns constraints(
-      header, kAbsentBodyPattern, "is no body in the plant; remove the row");
-  TWINWARP_RETURN_IF_ERROR(constraints.check_repeated_columns(used_columns));
+      header, used_columns, kAbsentBodyPattern,
+      "is no body in the plant; remove the row");
+  TWINWARP_RETURN_IF_ERROR(constraints.check_repeated_columns());
   RowNumberDetector id_detector(header, id_column, used_columns);
   std::multimap<std::uint64_t, plant::InventoryRow> sorted_rows;
   absl::Status status;

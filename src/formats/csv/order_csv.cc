@@ -136,12 +136,12 @@ absl::StatusOr<nlohmann::json> parse_order_csv(std::string_view text,
     };
     return has_field("id") && (has_field("sequence") || has_field("cancel"));
   };
-  const ConstraintColumns constraints(
-      header, kInactiveOrderPattern,
-      "is no order to build; remove the row, set its column cancel");
   std::set<std::size_t> used_columns;
   for (const auto& entry : columns) used_columns.insert(entry.second);
-  TWINWARP_RETURN_IF_ERROR(constraints.check_repeated_columns(used_columns));
+  const ConstraintColumns constraints(
+      header, used_columns, kInactiveOrderPattern,
+      "is no order to build; remove the row, set its column cancel");
+  TWINWARP_RETURN_IF_ERROR(constraints.check_repeated_columns());
   TWINWARP_ASSIGN_OR_RETURN(
       DueColumn due,
       DueColumn::open_column(header, DueColumn::find_column(header)));

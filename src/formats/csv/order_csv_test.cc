@@ -30,6 +30,62 @@ TEST(OrderCsvTest, MultilineCellIsRefusedOnlyIfItEnclosesOrders) {
               testing::HasSubstr("in row 2 encloses"));
 }
 
+TEST(OrderCsvTest, InactiveOrderIsAnErrorInEverySpelling) {
+  const auto parse_cell = [](const char* name, const char* cell) {
+    return parse_order_csv(
+               fmt::format("id,sequence,variant,color,{}\nA,1,suv,red,{}", name,
+                           cell))
+        .status()
+        .ToString();
+  };
+  for (const auto& [name, cell] : {std::pair("Status Text", "Cancelled"),
+                                   {"StatusCode", "CANCELLED"},
+                                   {"Status", "Cancelled by customer"},
+                                   {"Status", "90 - Cancelled"},
+                                   {"Cancelled?", "yes"},
+                                   {"deleted_at", "2027-01-09"},
+                                   {"Action", "DELETE"},
+                                   {"is_active", "false"}}) {
+    EXPECT_THAT(parse_cell(name, cell),
+                testing::HasSubstr("is no order to build"))
+        << name;
+  }
+  for (const auto& [name, cell] : {std::pair("Status", "Not cancelled"),
+                                   {"Status", "Unblocked"},
+                                   {"deleted_at", "NaT"},
+                                   {"is_active", "true"},
+                                   {"#Action", "DELETE"},
+                                   {"Note", "hold the roof"}}) {
+    EXPECT_EQ(parse_cell(name, cell), "OK") << name;
+  }
+}
+
+TEST(OrderCsvTest, OrderNumberBesideAnotherBodyIdIsAnError) {
+  for (const char* names :
+       {"Order,VIN No.", "Order No,Body No", "Order ID,VIN Number"}) {
+    const std::string header = fmt::format("{},seq,variant,color\n", names);
+    EXPECT_THAT(
+        parse_order_csv(header + "A17,WVW1,1,suv,red").status().ToString(),
+        testing::HasSubstr("may be the body's ID"))
+        << names;
+    EXPECT_TRUE(parse_order_csv(header + "WVW1,WVW1,1,suv,red").ok()) << names;
+  }
+}
+
+TEST(OrderCsvTest, TwoDigitYearIsReadAsNamedOrRefused) {
+  const auto parse_due = [](const char* name, const std::string& cell) {
+    const auto orders =
+        parse_order_csv(fmt::format("id,sequence,{}\nA,1,{}", name, cell));
+    return orders.ok() ? orders->at(0).value("due", "")
+                       : orders.status().ToString();
+  };
+  EXPECT_EQ(parse_due("Due (yy-mm-dd)", "27-01-21"), "2027-01-21");
+  EXPECT_EQ(parse_due("Due (dd-mm-yy)", "27-01-21"), "2021-01-27");
+  EXPECT_THAT(parse_due("Due", "27/01/02"),
+              testing::HasSubstr("may start or end with the year"));
+  EXPECT_EQ(parse_due("Due", "13/01/27"), "2027-01-13");
+}
+
 TEST(OrderCsvTest, ErrorsNameTheCause) {
   for (const auto& [text, expected] :
        {std::pair<std::string, std::string>("id,variant\nA,suv",

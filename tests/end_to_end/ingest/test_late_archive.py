@@ -134,6 +134,24 @@ def test_backup_follows_the_archive_and_restores_it(api, start_cluster, tmp_path
     assert export_archive(start_cluster(backup=tmp_path)) == readings
 
 
+def test_restore_names_a_lost_file_of_late_readings(api, tmp_path):
+    backup = tmp_path / "backup"
+    archive_readings(api, create_late_readings(api, 10))
+    run_twinwarp("backup", "--url", api.cluster.url, "--output", backup)
+    (page,) = backup.glob("late-readings/*")
+    page.unlink()
+    result = run_twinwarp("backup", "--url", api.cluster.url, "--output", backup)
+    assert "has lost" not in result.stderr
+    page.unlink()
+    api.cluster.stop()
+    api.cluster.erase_node_disk(0)
+
+    arguments = ["--config", api.cluster.directory / "node-config.json", "--node", 0]
+    result = run_twinwarp("restore", *arguments, "--backup", backup, "--label", "a")
+
+    assert "has lost 1 files of late readings" in result.stderr
+
+
 def test_python_writer_repeats_a_reading_until_it_is_archived(api, monkeypatch):
     (late,) = create_late_readings(api, 1)
     client = twinwarp.Client(api.cluster.urls)

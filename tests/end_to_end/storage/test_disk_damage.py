@@ -194,3 +194,19 @@ def test_node_keeps_its_history_whichever_file_is_damaged(
     for node in (1, 2):
         assert recorded.get_metric(node, "storage_failures_total") >= 1
     run_twinwarp("verify", "--url", cluster.url)
+
+
+def test_first_backup_goes_around_a_lost_segment(
+    recorded: RecordedCluster, start_cluster: Callable[..., LocalCluster], tmp_path: Path
+) -> None:
+    cluster = recorded.cluster
+    cluster.stop()
+    for node in range(3):
+        recorded.damage_segment(node, 0)
+    cluster.start()
+
+    run_twinwarp("backup", "--url", cluster.url, "--output", tmp_path, "--timeout=2s")
+
+    cluster.stop()
+    recorded.cluster = start_cluster(backup=tmp_path)
+    assert recorded.get_digest(3) == recorded.digests[3]
