@@ -197,7 +197,9 @@ def test_node_keeps_its_history_whichever_file_is_damaged(
 
 
 def test_first_backup_goes_around_a_lost_segment(
-    recorded: RecordedCluster, start_cluster: Callable[..., LocalCluster], tmp_path: Path
+    recorded: RecordedCluster,
+    start_cluster: Callable[..., LocalCluster],
+    tmp_path: Path,
 ) -> None:
     cluster = recorded.cluster
     cluster.stop()
