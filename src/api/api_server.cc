@@ -6,7 +6,6 @@
 #include <nlohmann/json.hpp>
 #include <utility>
 
-#include "absl/strings/numbers.h"
 #include "api/access/access_service.h"
 #include "api/ingest/readings_parser.h"
 #include "api/orders/inventory_routes.h"
@@ -194,14 +193,6 @@ class ApiServer::Implementation : public RequestDispatcher {
           "this node does not know the token, and has yet to copy the tokens "
           "of the control nodes"));
     }
-    if (std::size_t size = 0;
-        !refusal && route != nullptr &&
-        absl::SimpleAtoi(
-            std::string(request.find_header("content-length").value_or("")),
-            &size) &&
-        size > route->max_body_bytes) {
-      record_refusal(*route, request, 413);
-    }
     if (!refusal && route == nullptr) refusal = refuse_unknown_route(request);
     if (!refusal)
       return RequestPolicy{route->max_body_bytes,
@@ -209,6 +200,11 @@ class ApiServer::Implementation : public RequestDispatcher {
     request_metrics_->get_route_metrics("refused").record_response(
         refusal->status, 0);
     return *std::move(refusal);
+  }
+
+  void record_size_refusal(HttpRequest& request) override {
+    if (const Route* const route = find_route(request))
+      record_refusal(*route, request, 413);
   }
 
   bool record_overload_refusal(const HttpRequest& request,

@@ -214,6 +214,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   }
 
   void refuse_large_body() {
+    group_->dispatcher->record_size_refusal(request_);
     send_response(
         create_too_large_response("body", policy_.max_body_bytes, 413));
   }

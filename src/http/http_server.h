@@ -32,6 +32,9 @@ class RequestDispatcher {
   virtual std::variant<RequestPolicy, HttpResponse> validate_headers(
       HttpRequest& request) = 0;
 
+  // The body of the validated `request` exceeds its max_body_bytes.
+  virtual void record_size_refusal(HttpRequest& /*request*/) {}
+
   // The server has no memory for the body of the validated `request`.
   // `body_fragment` is its start. If this returns false, the server discards
   // the body, and calls it again with the end before it answers.

@@ -213,9 +213,12 @@ pb::Readings create_gap_readings(const Model& model, const Segment& tail,
   for (const auto& [sensor, type] : last_types) {
     if (type != Value::Type::kBadQuality && model.has_sensor(sensor) &&
         model.is_outage_logged(sensor)) {
-      append_reading(
-          {time + 1, sensor, kLostHoldSequence, Value::from_bad_quality()},
-          readings);
+      // The backup lacks the sources, so a gate may not share that of a sensor.
+      const std::uint32_t sequence = model.is_silence_significant(sensor)
+                                         ? kLostHoldSequence
+                                         : kSeparateOutageSequence;
+      append_reading({time + 1, sensor, sequence, Value::from_bad_quality()},
+                     readings);
     }
   }
   return readings;

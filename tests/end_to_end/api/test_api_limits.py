@@ -2,6 +2,7 @@
 
 import concurrent.futures
 import contextlib
+import http.client
 import os
 import re
 import resource
@@ -55,6 +56,14 @@ def test_oversized_body_is_refused_from_the_header(node, path, limit):
     headers = {"Content-Length": str(limit + 1)}
     response = node.send_request("POST", path, headers=headers)
     check_error(response, 413, "too_large", f"{limit} bytes")
+
+
+def test_oversized_chunked_body_is_audited(node):
+    connection = http.client.HTTPConnection(urlsplit(node.url).netloc)
+    connection.request("PUT", "/v1/tokens/oversized", iter([b"x" * 3000] * 3))
+    assert connection.getresponse().status == 413
+    connection.close()
+    wait_until(lambda: b"/oversized" in node.send_request("GET", "/v1/audit").body)
 
 
 @pytest.mark.parametrize(

@@ -241,6 +241,33 @@ def test_gap_after_a_restore_is_no_production_stop(one_node, start_cluster, tmp_
     run_twinwarp("verify", "--url", restored.url)
 
 
+def test_gate_ends_no_other_outage_after_a_restore(start_cluster, tmp_path):
+    fault = {"name": "gun.fault", "object": "gun", "kind": "fault"}
+    plant = PLANT | {"sensors": [*PLANT["sensors"], fault]}
+    cluster = start_cluster(*OPTIONS, plant=plant, node_count=1)
+
+    def send_fault_value():
+        reading = {"sensor": "gun.fault", "time": time.time_ns() + SECOND, "value": 0}
+        body = {"readings": [reading]}
+        response = cluster.send_until_decided("POST", "/v1/readings", body)
+        return not response.json["refused"] and reading["time"]
+
+    def measure_observed_share():
+        commit_counter_readings(cluster)
+        end_time = cluster.get_commit_point()
+        path = f"/v1/kpis?from={end_time - SECOND // 2}&to={end_time}"
+        return cluster.get_json(path)["plant"]["observed_share"]
+
+    cluster.wait_for_commit(wait_until(send_fault_value))
+    assert measure_observed_share() == 1
+    create_backup(cluster, tmp_path)
+    cluster = start_cluster(backup=tmp_path, node_count=1)
+
+    assert measure_observed_share() == 0
+    cluster.wait_for_commit(wait_until(send_fault_value))
+    assert measure_observed_share() == 1
+
+
 def test_restore_needs_no_removed_node(start_cluster, tmp_path):
     cluster = start_cluster(*OPTIONS, "--grace-period=1s", node_count=6)
     run_twinwarp("cluster", "drain", "--url", cluster.url, "--node", 5)
