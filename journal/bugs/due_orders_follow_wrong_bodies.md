@@ -11,4 +11,4 @@
   `MovedOrderKeepsItsDueTimeUnlessTheRequestHasOne`; `OutdatedValuesTest.RemovedSourceHasNoDueOrders`.
 - **Rejected.** Asking all objects for their parts at the fork: those requests have no delay, so the tiled engine would keep the whole plant in one group.
 - **Cost.** In a plant with readers, each run sorts the generated IDs at its end; not measured.
-- **Left.** Only the exits that an order's source reaches log departures, and only from the first due time on. Asking all exits has the cost above.
+- **Fixed since.** [Only some exits logged departures](due_orders_miss_departures.md), and only from the first due time on.

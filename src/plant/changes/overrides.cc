@@ -120,6 +120,8 @@ void change_estimated_cycle_time(Step& step, const Parameters& parameters,
 
 void apply_parameter_reading(Step& step, const Reading& reading) {
   Parameter parameter = get_parameter(reading.sensor);
+  if (parameter == Parameter::kFork && reading.sequence == kExitLogSequence)
+    return step.set_tracking_flag(kLogsExits, true);
   // See create_departure_readings.
   if (parameter == Parameter::kFork && reading.sequence > 0) {
     if (const auto id = PartId::parse_text(reading.value.get_string()))

@@ -5,6 +5,7 @@
 
 #include "base/record_codec.h"
 #include "plant/definition/flow_graph.h"
+#include "plant/definition/parameters.h"
 #include "plant/orders/orders.h"
 #include "plant/orders/provisional_range.h"
 #include "plant/orders/sequence_wrap.h"
@@ -52,6 +53,17 @@ struct DueEvidence {
 
 std::pair<std::uint64_t, std::uint64_t> get_id_key(const PartId& id) {
   return {id.high, id.low};
+}
+
+bool has_due_times(const StateView& state) {
+  return has_orders(state) &&
+         state.copy_record<OrderTableRecord>().has_due_times;
+}
+
+std::vector<ObjectIndex> list_exits(const PlantDefinition& plant) {
+  return filter_object_indexes(plant.objects, [&](ObjectIndex index) {
+    return is_exit(plant.objects[index]);
+  });
 }
 
 void append_order_evidence(ObjectIndex source, const StateView& state,
@@ -141,23 +153,29 @@ void apply_due_change(Step& step, const DueChange& change) {
     return;
   OrderTable(step).set_due_time(change.id, change.due_time);
   if (change.due_time == 0) repeat_due_removal(step, change.id);
-  if (!step.is_live()) request_exit_logs(step);
 }
 
 void request_exit_logs(Step& step) {
-  if (step.get_core().has_tracking_flag(kLogsExits) ||
-      !step.get_view().copy_record<OrderTableRecord>().has_due_times)
-    return;
-  step.set_tracking_flag(kLogsExits, true);
-  const ObjectDefinitions& objects = step.get_plant().objects;
-  const ObjectIndexSet reachable = collect_reachable_objects(
-      objects, {step.get_index()}, &ObjectDefinition::outputs,
-      [](const ObjectDefinition&, const Link&) { return true; });
-  for (const ObjectIndex exit :
-       filter_object_indexes(objects, [&](ObjectIndex index) {
-         return is_exit(objects[index]) && reachable.contains(index);
-       }))
+  if (!has_due_times(step.get_view())) return;
+  // A correction, a reader or an edit can take a body to any exit.
+  for (const ObjectIndex exit : list_exits(step.get_plant()))
     step.send_message(exit, 0, {.kind = MessageKind::kExitLogRequest});
+}
+
+std::vector<Reading> create_exit_log_readings(const PlantDefinition& plant,
+                                              std::span<const Reading> changes,
+                                              Time fork_time) {
+  std::vector<Reading> readings;
+  if (std::ranges::none_of(changes, [](const Reading& change) {
+        return get_parameter(change.sensor) == Parameter::kDue;
+      }))
+    return readings;
+  for (const ObjectIndex exit : list_exits(plant)) {
+    readings.push_back({fork_time + 1,
+                        get_parameter_sensor(exit, Parameter::kFork),
+                        kExitLogSequence, Value::from_number(0)});
+  }
+  return readings;
 }
 
 void log_exit(Step& step, const PartId& id, bool is_shipped) {
@@ -169,9 +187,7 @@ void log_exit(Step& step, const PartId& id, bool is_shipped) {
 
 bool has_due_times(const Snapshot& fork) {
   return std::ranges::any_of(fork.objects, [](const ObjectState& object) {
-    const StateView state(object.bytes);
-    return has_orders(state) &&
-           state.copy_record<OrderTableRecord>().has_due_times;
+    return has_due_times(StateView(object.bytes));
   });
 }
 
@@ -185,9 +201,8 @@ std::string collect_due_evidence(const PlantDefinition& plant,
     if (state.search_records<OrderSourceRecord>(
             [](auto, const auto&) { return true; }) != nullptr)
       append_home_evidence(state, evidence);
-    if (!state.get_core().has_tracking_flag(kLogsExits)) continue;
     // A removed source keeps its table.
-    if (has_orders(state) &&
+    if (has_due_times(state) &&
         plant.objects[object.object].type == ObjectType::kSource)
       append_order_evidence(object.object, state, fork_time, evidence);
     state.visit_records<ExitLogRecord>([&](auto, const ExitLogRecord& record) {

@@ -3,9 +3,11 @@
 // When the bodies of the orders with a due time leave the plant in a forecast.
 // See journal/due-dates.md.
 
+#include <span>
 #include <string>
 #include <vector>
 
+#include "kernel/reading.h"
 #include "kernel/snapshot.h"
 #include "plant/orders/order_values.h"
 #include "plant/state/step.h"
@@ -22,9 +24,18 @@ inline bool is_exit(const ObjectDefinition& object) {
          object.type == ObjectType::kInspection;
 }
 
-// On a source with due times in a forecast: makes the objects at which its
-// bodies can leave log their departures.
+// On a source with due times in a forecast: makes all exits log their
+// departures.
 void request_exit_logs(Step& step);
+
+// Of a reading of Parameter::kFork that makes its object log its departures.
+inline constexpr std::uint32_t kExitLogSequence = 1U << 30;
+// Returns such a reading for each exit if any of `changes` sets a due time,
+// since a body may leave before that change.
+std::vector<Reading> create_exit_log_readings(const PlantDefinition& plant,
+                                              std::span<const Reading> changes,
+                                              Time fork_time);
+
 // Requires: the flag kLogsExits.
 void log_exit(Step& step, const PartId& id, bool is_shipped);
 // Whether a forecast from `fork` logs departures.

@@ -6,6 +6,7 @@
 #include "plant/changes/fork_state.h"
 #include "plant/changes/thresholds.h"
 #include "plant/definition/parameters.h"
+#include "plant/orders/due_orders.h"
 #include "scenario/request.h"
 
 namespace twinwarp {
@@ -50,6 +51,9 @@ std::vector<Reading> RunInputs::list_changes() const {
   TWINWARP_CHECK(check_changes().ok());
   std::vector<Reading> changes = plant::create_departure_readings(
       model.get_definition(), completed_ids, request.fork_time());
+  std::ranges::copy(plant::create_exit_log_readings(
+                        model.get_definition(), *changes_, request.fork_time()),
+                    std::back_inserter(changes));
   changes.insert(changes.end(), changes_->begin(), changes_->end());
   return changes;
 }

@@ -5,6 +5,7 @@ import re
 
 import pytest
 
+from end_to_end.known_issues.plants import commit_request, create_parallel_lines
 from local_cluster import REPOSITORY, parse_time, run_twinwarp, wait_until
 from support.api_contract import SECOND, ApiClient
 from support.what_if_support import run_scenario
@@ -137,3 +138,27 @@ def test_differential_runs_follow_a_new_sequence(start_cluster, tmp_path):
     assert result == run_scenario(api, **request, engine="sequential")["result"]
     (rush,) = (x for x in result["orders"] if x["id"] == "V51")
     assert rush["departure"]["p50"] < rush["baseline"]["departure"]["p50"]
+
+
+def test_order_on_a_parallel_line_ships_on_time(start_cluster):
+    plant = create_parallel_lines(2, "10m")
+    api = ApiClient(start_cluster(plant=plant, node_count=1))
+    (order,) = create_orders([api.cluster.get_commit_point() + 2 * HOUR])
+    commit_orders(api.cluster, [order | {"source": "0-in"}])
+    commit_request(api, "/v1/inventory", {"objects": {"s1": ["V1"]}})
+
+    result = run_scenario(api, at="now", horizon="3h")["result"]
+
+    assert [order["on_time_probability"] for order in result["orders"]] == [1]
+
+
+def test_order_that_ships_before_it_gets_its_due_time_is_on_time(start_cluster):
+    cluster = start_cluster("--baseline-threshold=0s", plant=PLANT, node_count=1)
+    orders = create_orders([cluster.get_commit_point() + HOUR] * 20)
+    commit_orders(cluster, [order | {"due": "none"} for order in orders])
+    request = {"at": cluster.get_commit_point(), "horizon": "2h", "baseline": True}
+    request["changes"] = [{"orders": orders, "after": "10m"}]
+
+    for engine in ("auto", "sequential"):
+        result = run_scenario(ApiClient(cluster), engine=engine, **request)["result"]
+        assert [order["on_time_probability"] for order in result["orders"]] == [1] * 20
