@@ -495,10 +495,14 @@ absl::StatusOr<pb::SpeculativeReply> LiveTimeline::read_state(
                       context_.get_index(), lp, format_time(commit_time)));
     }
     reply.set_state(*state);
+    reply.set_may_omit_other_lps(model.lp_count > 1);
   } else {
     time = std::clamp(time, final_time_,
                       std::max(final_time_, get_execution_limit()));
     reply.set_state(engine_.copy_state(object, time));
+    // Another primary may have stopped, or have no memory to come this far.
+    reply.set_may_omit_other_lps(lps_.size() < model.lp_count &&
+                                 time - final_time_ > kMaxWriteAheadLag);
   }
   reply.set_time(time);
   reply.set_version(version_);

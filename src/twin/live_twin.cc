@@ -266,7 +266,7 @@ void LiveTwin::read_speculative_state(ObjectIndex object,
         done(SpeculativeState{reply->time(), reply->commit_time(),
                               std::move(*reply->mutable_state()),
                               unpack_readings(reply->last_readings()),
-                              reply->version()});
+                              reply->version(), reply->may_omit_other_lps()});
       });
 }
 

@@ -32,6 +32,8 @@ struct SpeculativeState {
   std::vector<Reading> last_readings;
   // Of `state`. This node may not know it yet.
   VersionIndex version = 0;
+  // `state` may lack the effects of events from other LPs.
+  bool may_omit_other_lps = false;
 };
 
 // Counters of this node since it started, and its current gauges.

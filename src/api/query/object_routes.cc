@@ -56,6 +56,7 @@ HttpResponse render_object(ObjectIndex object, const PlantAnswer& answer) {
   // The copy is aligned.
   const std::string state(consume_sized_bytes(bytes));
   json body = describe_consistency(answer);
+  if (answer.may_omit_other_lps) body["may_omit_other_lps"] = true;
   body["state"] = describe_object(*answer.plant, object, state,
                                   decode_array<Reading>(bytes));
   return create_json_response(body);
@@ -96,12 +97,13 @@ void send_estimate(ApiContext& context, const ResolvedObject& object,
       context, get_version_end_time(genesis, estimate.version),
       responder.on_result<SharedPlantVersion>(
           [=, &context](const SharedPlantVersion& plant) {
-            send_object(
-                context, object, responder,
-                {estimate.time,
-                 estimate.commit_point,
-                 {encode_object(estimate.state, estimate.last_readings)},
-                 plant});
+            send_object(context, object, responder,
+                        {.time = estimate.time,
+                         .commit_point = estimate.commit_point,
+                         .results = {encode_object(estimate.state,
+                                                   estimate.last_readings)},
+                         .plant = plant,
+                         .may_omit_other_lps = estimate.may_omit_other_lps});
           }));
 }
 

@@ -90,6 +90,8 @@ struct PlantAnswer {
   SharedPlantVersion plant;
   // For `results`. Must be released on the protocol thread.
   Quota::Reservation reservation;
+  // See SpeculativeState.
+  bool may_omit_other_lps = false;
 };
 
 // Calls `done` with `answer`, whose `plant` is then the version at `time`.
