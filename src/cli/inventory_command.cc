@@ -23,7 +23,9 @@ void submit_inventory_file(const InventoryOptions& options) {
   if (!options.time.empty())
     target += "?time=" + encode_url_component(options.time);
   HttpClient client(options.client);
-  const std::string time = format_time(commit_live_input(client, target, body));
+  const Time input_time = commit_live_input(client, target, body);
+  check_inventory_applied(client, input_time);
+  const std::string time = format_time(input_time);
   fmt::print("{}\n", options.prints_json ? nlohmann::json{{"time", time}}.dump()
                                          : "committed at " + time);
 }

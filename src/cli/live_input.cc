@@ -3,13 +3,16 @@
 #include <fmt/format.h>
 
 #include <chrono>
+#include <set>
 #include <thread>
 
 #include "absl/strings/match.h"
+#include "absl/strings/str_split.h"
 #include "cli/client_options.h"
 #include "cli/json_file.h"
 #include "cli/request_retry.h"
 #include "formats/csv/order_csv.h"
+#include "plant/inventory/inventory_request.h"
 
 namespace twinwarp {
 
@@ -71,6 +74,40 @@ void check_change_applied(HttpClient& client, const std::string& object,
         fmt::format("object=\"{}\" rejected a change at time={}: {}", object,
                     format_time(time), causes));
   }
+}
+
+void check_inventory_applied(HttpClient& client, Time time) {
+  std::string lines;
+  absl::Status status;
+  retry_until_done(kCommandRetryPolicy, kCommandRetryTimeout, [&] {
+    lines.clear();
+    status = client.stream_body(
+        fmt::format("/v1/events?types=correction,progress&from={}&to={}",
+                    time - plant::kCorrectionLeadTime - 1, time),
+        [&](std::string_view piece) {
+          lines += piece;
+          return absl::OkStatus();
+        });
+    return !absl::IsUnavailable(status);
+  });
+  if (absl::IsPermissionDenied(status)) {
+    fmt::print(
+        stderr,
+        "the token lacks the role read, so rejections are not checked\n");
+    return;
+  }
+  check_input_report(status, time);
+  std::set<std::string> objects;
+  for (const auto line : absl::StrSplit(lines, '\n', absl::SkipEmpty())) {
+    const auto event = nlohmann::json::parse(line);
+    if (event.value("kind", "") == "rejected_change")
+      objects.insert(event.value("object", ""));
+  }
+  if (objects.empty()) return;
+  throw CommandError(fmt::format(
+      "the inventory for time={} is committed, but these objects rejected "
+      "their list or a body of it: {}; see \"Rejections\" in docs/inventory.md",
+      format_time(time), fmt::join(objects, ", ")));
 }
 
 nlohmann::json read_orders_file(const std::string& path) {

@@ -23,6 +23,9 @@ Time commit_live_input(HttpClient& client, const std::string& path,
 void check_change_applied(HttpClient& client, const std::string& object,
                           Time first_time, Time time, std::string_view causes);
 
+// Throws if any object has rejected a part of the inventory for `time`.
+void check_inventory_applied(HttpClient& client, Time time);
+
 // Reads a CSV table, a JSON array, or a JSON object with the array "orders".
 nlohmann::json read_orders_file(const std::string& path);
 

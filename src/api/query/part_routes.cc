@@ -275,21 +275,9 @@ class PartTracer : public std::enable_shared_from_this<PartTracer> {
            part_id_.get_origin() < plant_->get_definition().objects.size();
   }
 
-  // Departure records outlast the edit that removes a reader or a source.
-  bool may_have_departure_record() const {
-    const plant::PlantDefinition& plant = plant_->get_definition();
-    if (!plant_->has_gates()) return false;
-    if (plant::has_departure_record(plant, part_id_)) return true;
-    const plant::ObjectDefinition& origin =
-        plant.objects[part_id_.get_origin()];
-    return plant.revision > 0 &&
-           (origin.type == plant::ObjectType::kSource ||
-            origin.former_type == plant::ObjectType::kSource);
-  }
-
   void find_absent_part() {
     search_start_time_ = std::min(get_history_start(context_), time_);
-    if (!may_have_departure_record()) return search_entry();
+    if (!plant_->has_gates()) return search_entry();
     query_departure(
         context_, responder_.get_client(), plant_->get_definition(), part_id_,
         time_,
@@ -299,6 +287,10 @@ class PartTracer : public std::enable_shared_from_this<PartTracer> {
   void handle_departure(const absl::StatusOr<plant::DepartureLookup>& lookup) {
     if (!lookup.ok() && !absl::IsOutOfRange(lookup.status()))
       return handle_error(lookup.status());
+    if (lookup.ok() && lookup->reason == plant::DepartureReason::kAdopted) {
+      return probe_presence(std::max(search_start_time_, lookup->time),
+                            [this] { search_entry(); });
+    }
     if (lookup.ok() && lookup->time != kMinTime) {
       departure_ = *lookup;
       if (is_departure_recorded(*plant_, part_id_))

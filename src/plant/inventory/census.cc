@@ -235,6 +235,7 @@ void serve_absent_part(Step& step, const PartRequestRecord& request) {
     last_holder = find_last_holder(step.get_plant(), *departure);
     step.erase_record(departure);
   }
+  record_adoption(step, id, request.requester);
   if (id.is_generated() && id.get_origin() < step.get_plant().objects.size()) {
     send_inventory_message(step, id.get_origin(),
                            InventoryStep::kSerialReservation,

@@ -216,6 +216,12 @@ bool has_departure_record(const PlantDefinition& plant, const PartId& id) {
          (origin->type == ObjectType::kSource && origin->has_body_id_sensor);
 }
 
+void record_adoption(Step& step, const PartId& id, ObjectIndex object) {
+  if (has_departure_record(step.get_plant(), id)) return;
+  append_departure(step,
+                   {id, step.get_time(), object, DepartureReason::kAdopted});
+}
+
 bool completes_order(const DepartureRecord& departure) {
   return departure.reason == DepartureReason::kShipped ||
          departure.reason == DepartureReason::kScrapped;

@@ -19,6 +19,11 @@ namespace twinwarp::plant {
 // reader numbers its parts consecutively, which tells when they existed.
 bool has_departure_record(const PlantDefinition& plant, const PartId& id);
 
+// On the home of `id`, which a correction adopts at `object`. If the ID gets no
+// record of its departure, this one tells that its serial number does not date
+// its last stay.
+void record_adoption(Step& step, const PartId& id, ObjectIndex object);
+
 // Whether an order for the ID of `departure` counts as started.
 bool completes_order(const DepartureRecord& departure);
 

@@ -1,5 +1,7 @@
 #include "plant/tracking/discrepancies.h"
 
+#include "plant/inventory/inventory_request.h"
+
 namespace twinwarp::plant {
 namespace {
 
@@ -26,7 +28,15 @@ bool affects_part_count(Discrepancy discrepancy) {
 void record_discrepancy(Step& step, Discrepancy discrepancy, PartId id) {
   const Time now = step.get_time();
   auto& record = step.upsert_record<DiscrepancyRecord>();
-  record = {record.count + 1, now, discrepancy, id};
+  // The sender of a request learns of a rejection from the last discrepancy at
+  // the request's time.
+  if (record.count > 0 && record.discrepancy == Discrepancy::kRejectedChange &&
+      now - record.time <= kCorrectionLeadTime &&
+      discrepancy != Discrepancy::kRejectedChange) {
+    ++record.count;
+  } else {
+    record = {record.count + 1, now, discrepancy, id};
+  }
   if (!affects_part_count(discrepancy)) return;
   auto& series = step.upsert_record<DiscrepancySeriesRecord>();
   if (series.last_time < now - kMaxSeriesGap) series = {.first_time = now};

@@ -649,6 +649,8 @@ enum class DepartureReason : std::uint32_t {
   // The part got another ID.
   kRenamed,
   kWithdrawn,
+  // No departure; see record_adoption.
+  kAdopted,
 };
 inline constexpr std::array<std::string_view, 6> kDepartureReasonNames = {
     "shipped", "scrapped", "unaccounted", "joined", "renamed", "withdrawn"};

@@ -2,16 +2,23 @@
 
 import json
 from concurrent.futures import ThreadPoolExecutor
+from time import time_ns
 
 import pytest
 
+from end_to_end.known_issues.plants import (
+    commit_request,
+    create_line,
+    create_plant,
+    create_station,
+)
 from local_cluster import (
     parse_time,
     read_peak_memory_mib,
     run_twinwarp,
     run_twinwarp_json,
 )
-from support.api_contract import ApiClient
+from support.api_contract import SECOND, ApiClient
 from twinwarp import ApiError, Client
 
 # Nothing moves during a test unless a correction frees the station.
@@ -119,3 +126,41 @@ def test_queued_inventories_stay_within_the_memory_budget(start_cluster):
     assert read_peak_memory_mib(cluster.nodes[0]["process_group"]) < 512
     body = {"objects": {"store": ["A"]}}
     assert cluster.send_until_decided("POST", "/v1/inventory", body).status == 200
+
+
+def test_commands_fail_if_one_of_several_bodies_is_rejected(start_cluster, tmp_path):
+    cluster = start_cluster(plant=PLANT, node_count=1)
+    url = cluster.url
+    table = tmp_path / "stock.csv"
+    table.write_text("object,id\nstore,C\nstore,D\nweld,E\n")
+    run_twinwarp("inventory", "--url", url, table)
+    changes = tmp_path / "changes.json"
+    changes.write_text(json.dumps([{"part": x, "move_to": "store"} for x in "AB"]))
+
+    result = run_twinwarp("change", "--url", url, changes, check=False)
+
+    assert result.returncode != 0 and 'object="store" rejected' in result.stderr
+
+    table.write_text("object,id\nstore,C\nstore,D\nstore,F\n")
+    time = time_ns() + 3 * SECOND
+    change = {"object": "store", "set": {"capacity": 2}}
+    api = ApiClient(cluster)
+    request = {"changes": [change], "time": time - SECOND}
+    assert api.send_request("POST", "/v1/changes", request).status == 200
+    result = run_twinwarp("inventory", "--url", url, "--time", time, table, check=False)
+    assert result.returncode != 0 and "a body of it: store;" in result.stderr
+
+
+def test_trace_of_a_returned_body_has_its_last_stay(start_cluster):
+    belt = {"name": "belt", "type": "conveyor", "capacity": 9, "travel_time": "200ms"}
+    plant = create_plant(create_line(create_station("weld", "500ms"), belt))
+    api = ApiClient(start_cluster("--initial-downtime=10s", plant=plant, node_count=1))
+    move = {"changes": [{"part": "P0-1", "move_to": "belt"}]}
+    for _ in range(2):
+        move_time = commit_request(api, "/v1/changes", move)
+        api.cluster.wait_for_commit(move_time + SECOND)
+
+        trace = api.get_json("/v1/parts/P0-1")
+
+        assert not trace["present"] and parse_time(trace["last_seen"]) >= move_time
+        assert [location["object"] for location in trace["locations"]] == ["belt"]
