@@ -8,4 +8,4 @@
 - **Test:** `test_uncommitted_change_is_checked_after_a_restart` and `test_only_one_of_an_edit_and_a_change_is_accepted`. The latter's
   concurrent case passed without the fix.
 - **Cost:** that 503, for as long as the edit takes.
-- **Remaining:** a what-if's edited plant is checked without the live overrides.
+- **Fixed since:** [a what-if's edited plant](what_if_edit_ignores_live_changes.md) was checked without the live overrides.

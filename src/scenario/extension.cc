@@ -107,4 +107,30 @@ std::optional<pb::ScenarioRequest> lengthen_extension(
   return request;
 }
 
+std::optional<pb::ScenarioRequest> select_next_extension(
+    pb::ScenarioRequest request, std::uint32_t replication_count,
+    bool is_settled, std::size_t object_count) {
+  if (!request.settling().is_extensible()) return std::nullopt;
+  pb::SettlingPlan& plan = *request.mutable_settling();
+  if (request.has_precision()) {
+    if (plan.first_horizon() == 0 ||
+        plan.first_horizon() == request.horizon()) {
+      plan.set_first_horizon(request.horizon());
+      plan.set_first_replication_count(replication_count);
+    }
+    plan.set_min_replication_count(replication_count);
+  }
+  if (!is_settled) {
+    if (auto longer = lengthen_extension(request, object_count)) return longer;
+  }
+  if (plan.first_replication_count() == plan.min_replication_count())
+    return std::nullopt;
+  plan.set_repetition_count(plan.repetition_count() + 1);
+  request.set_extension(request.extension() - request.horizon() +
+                        plan.first_horizon());
+  if (request.extension() == 0) request.clear_extension();
+  request.set_horizon(plan.first_horizon());
+  return request;
+}
+
 }  // namespace twinwarp

@@ -22,4 +22,11 @@ void extend_horizon(const plant::PlantDefinition& definition,
 std::optional<pb::ScenarioRequest> lengthen_extension(
     pb::ScenarioRequest request, std::size_t object_count);
 
+// Returns the request that follows the complete runs of `request`, or nothing
+// if their result is final. With a precision, it is final only if each shorter
+// extension is unsettled with the same `replication_count`.
+std::optional<pb::ScenarioRequest> select_next_extension(
+    pb::ScenarioRequest request, std::uint32_t replication_count,
+    bool is_settled, std::size_t object_count);
+
 }  // namespace twinwarp

@@ -355,7 +355,9 @@ std::uint32_t count_repetitions(const pb::ScenarioRequest& request) {
 
 std::uint32_t count_initial_replications(const pb::ScenarioRequest& request) {
   return request.has_precision()
-             ? std::min(request.replication_count(), kInitialReplicationCount)
+             ? std::min(request.replication_count(),
+                        std::max(kInitialReplicationCount,
+                                 request.settling().min_replication_count()))
              : request.replication_count();
 }
 

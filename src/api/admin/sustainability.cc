@@ -244,18 +244,30 @@ void query_live_parameters(ApiContext& context, Callback<LiveParameters> done) {
       std::move(query), [&context, done = std::move(done)](
                             absl::StatusOr<HistoryResult> pending) {
         if (!pending.ok()) return done(pending.status());
-        query_plant(
-            context, /*client=*/nullptr, {}, {.function = kOverridesFunction},
+        query_committed_parameters(
+            context, /*client=*/nullptr, /*time=*/std::nullopt,
             [&context, done, pending = *std::move(pending)](
-                absl::StatusOr<PlantAnswer> answer) mutable {
-              if (!answer.ok()) return done(answer.status());
-              done(LiveParameters{
-                  answer->time, answer->plant->share_definition(),
-                  std::move(answer->results), std::move(pending),
-                  static_cast<std::size_t>(
-                      context.service.get_configuration().members_size()),
-                  context.get_plant()});
+                absl::StatusOr<LiveParameters> live) mutable {
+              if (!live.ok()) return done(live.status());
+              live->pending_changes = std::move(pending);
+              live->node_count =
+                  context.service.get_configuration().members_size();
+              live->newest_plant = context.get_plant();
+              done(std::move(live));
             });
+      });
+}
+
+void query_committed_parameters(ApiContext& context,
+                                const std::shared_ptr<RequestControl>& client,
+                                std::optional<Time> time,
+                                Callback<LiveParameters> done) {
+  query_plant(
+      context, client, {.time = time}, {.function = kOverridesFunction},
+      [done = std::move(done)](absl::StatusOr<PlantAnswer> answer) {
+        if (!answer.ok()) return done(answer.status());
+        done(LiveParameters{answer->time, answer->plant->share_definition(),
+                            std::move(answer->results)});
       });
 }
 

@@ -58,6 +58,12 @@ struct LiveParameters {
 
 void query_live_parameters(ApiContext& context, Callback<LiveParameters> done);
 
+// The result has only `time`, which is committed, `plant` and `overrides`.
+void query_committed_parameters(ApiContext& context,
+                                const std::shared_ptr<RequestControl>& client,
+                                std::optional<Time> time,
+                                Callback<LiveParameters> done);
+
 // Returns the committed overrides that stay in effect in `plant`.
 plant::ParameterOverrides convert_overrides(
     const LiveParameters& live, const plant::PlantDefinition& plant);

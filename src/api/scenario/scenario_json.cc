@@ -129,7 +129,11 @@ json describe_request(const pb::ScenarioRequest& request) {
     description["plant_differences"].push_back(difference);
   if (!request.plant_differences().empty())
     description["plant_scenario"] = request.id();
-  if (request.has_precision()) {
+  if (const std::uint32_t count =
+          request.settling().reproducing_replication_count();
+      count > 0) {
+    description["replications"] = count;
+  } else if (request.has_precision()) {
     description["precision"] = {
         {"kpi", request.precision().kpi()},
         {"half_width", request.precision().half_width()}};
@@ -192,6 +196,7 @@ std::size_t count_plant_entries(const std::string& file) {
 
 absl::StatusOr<PlantEdit> parse_plant_file(const plant::PlantDefinition& plant,
                                            const ModelSource& source,
+                                           const LiveParameters& live,
                                            const std::string& file,
                                            pb::ScenarioRequest& request) {
   constexpr std::size_t kMaxDifferenceCount = 20;
@@ -199,8 +204,9 @@ absl::StatusOr<PlantEdit> parse_plant_file(const plant::PlantDefinition& plant,
   TWINWARP_ASSIGN_OR_RETURN(PlantEdit edit,
                             create_plant_edit(source, plant, file));
   if (edit.delta.empty()) return edit;
-  TWINWARP_RETURN_IF_ERROR(
-      plant::check_event_rate(*edit.definition, {}, kMaxWorkerCount));
+  TWINWARP_RETURN_IF_ERROR(plant::check_event_rate(
+      *edit.definition, convert_overrides(live, *edit.definition),
+      kMaxWorkerCount));
   if (edit.delta.size() > kMaxPlantDeltaBytes) {
     return absl::InvalidArgumentError(
         fmt::format("plant differs by {} compressed bytes from GET /v1/plant; "
@@ -253,7 +259,7 @@ absl::StatusOr<ScenarioBody> split_scenario_body(std::string body) {
 absl::StatusOr<pb::ScenarioRequest> parse_scenario_request(
     const plant::PlantDefinition& plant, const ModelSource& source,
     Time fork_time, const std::vector<ScheduleOverride>& overrides,
-    const ScenarioBody& body) {
+    const LiveParameters& live, const ScenarioBody& body) {
   TWINWARP_ASSIGN_OR_RETURN(const json object, parse_json_object(body.request));
   FieldParser fields(object, "", {"horizon",        "at",
                                   "seed",           "replications",
@@ -283,7 +289,7 @@ absl::StatusOr<pb::ScenarioRequest> parse_scenario_request(
   request.set_revision(plant.revision);
   TWINWARP_ASSIGN_OR_RETURN(
       const PlantEdit edit,
-      parse_plant_file(plant, source, body.plant_file, request));
+      parse_plant_file(plant, source, live, body.plant_file, request));
   const plant::PlantDefinition& simulated =
       edit.definition ? *edit.definition : plant;
   const plant::Schedule schedule = resolve_main_schedule(

@@ -4,6 +4,7 @@
 #include <string_view>
 
 #include "absl/status/statusor.h"
+#include "api/admin/sustainability.h"
 #include "api/scenario/scenario_schedule.h"
 #include "model/partitioned_model.h"
 #include "plant/definition/definition.h"
@@ -39,10 +40,11 @@ absl::StatusOr<ScenarioBody> split_scenario_body(std::string body);
 
 // Returns a request that has passed validate_request. `plant` is the revision
 // at `fork_time`, and `source` its stored form if `body` has a plant file.
+// `live` then has the parameters at that time.
 absl::StatusOr<pb::ScenarioRequest> parse_scenario_request(
     const plant::PlantDefinition& plant, const ModelSource& source,
     Time fork_time, const std::vector<ScheduleOverride>& overrides,
-    const ScenarioBody& body);
+    const LiveParameters& live, const ScenarioBody& body);
 
 // Returns everything but the result.
 nlohmann::json describe_scenario(const pb::ScenarioRecord& record);

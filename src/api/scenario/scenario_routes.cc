@@ -183,6 +183,7 @@ void parse_scenario(const ScenarioApi& api, const Responder& responder,
                     const std::shared_ptr<const ScenarioBody>& body,
                     Time fork_time) {
   const auto parse_body = [=](const SharedPlantVersion& version,
+                              const LiveParameters& live,
                               const std::vector<ScheduleOverride>& overrides) {
     const auto reservation =
         reserve_edit_memory(api, version->get_definition(), *body);
@@ -199,17 +200,24 @@ void parse_scenario(const ScenarioApi& api, const Responder& responder,
     api.context.scenario_workers.run_task(
         [=, source = std::move(source), held = *reservation] {
           return parse_scenario_request(version->get_definition(), source,
-                                        fork_time, overrides, *body);
+                                        fork_time, overrides, live, *body);
         },
         submit);
   };
-  const auto read_overrides = [=](const SharedPlantVersion& version) {
+  const auto read_overrides = [=](const SharedPlantVersion& version,
+                                  const LiveParameters& live) {
     read_schedule_overrides(api.context, responder, version->get_definition(),
                             fork_time, body->needs_schedule,
-                            std::bind_front(parse_body, version));
+                            std::bind_front(parse_body, version, live));
+  };
+  const auto read_parameters = [=](const SharedPlantVersion& version) {
+    if (body->plant_file.empty()) return read_overrides(version, {});
+    query_committed_parameters(api.context, responder.get_client(), fork_time,
+                               responder.on_result<LiveParameters>(
+                                   std::bind_front(read_overrides, version)));
   };
   load_plant_version(api.context, fork_time,
-                     responder.on_result<SharedPlantVersion>(read_overrides));
+                     responder.on_result<SharedPlantVersion>(read_parameters));
 }
 
 // Calls `done` with the edited plant file of the scenario `id`.

@@ -110,7 +110,8 @@ std::string ScenarioJob::get_result_key(std::uint32_t run_index) const {
 
 void ScenarioJob::inherit_result(const ScenarioJob& previous) {
   if (!get_request().has_study()) {
-    inherited_request_ = previous.get_request();
+    inherited_request_ =
+        previous.inherited_request_.value_or(previous.get_request());
     result_ = previous.result_;
     area_series_ = previous.area_series_;
   }
@@ -703,7 +704,14 @@ void ScenarioJob::complete_aggregation(ResultCollector::Update& update,
   if (is_finished()) return;
   needed_run_end_ =
       update.replication_end * count_runs_per_replication(get_request());
-  if (update.is_complete) inherited_request_.reset();
+  // An inherited result with a longer extension stays valid while the shorter
+  // ones are unsettled with its number of replications.
+  if (update.is_complete && inherited_request_ &&
+      (inherited_request_->horizon() <= get_request().horizon() ||
+       update.is_settled ||
+       update.ordered_count !=
+           get_request().settling().min_replication_count()))
+    inherited_request_.reset();
   if (!inherited_request_) {
     result_.swap(*update.record.mutable_result());
     area_series_.swap(*update.record.mutable_area_series());
@@ -716,13 +724,7 @@ void ScenarioJob::complete_aggregation(ResultCollector::Update& update,
       record_.progress(),
       static_cast<double>(aggregated_run_count_) / count_runs(get_request())));
   if (update.is_complete) {
-    // The request then states the extension that reproduces the result.
-    if (update.is_settled && get_request().has_settling())
-      record_.mutable_request()->mutable_settling()->clear_is_extensible();
-    repetition_ = is_screening(get_request())
-                      ? advance_study(get_request(), result_)
-                      : lengthen_extension(get_request(), object_count);
-    if (!repetition_) finish_job(pb::ScenarioRecord::DONE);
+    complete_repetition(update, object_count);
   } else if (update.saved_record) {
     is_progress_requested_ = false;
     progress_record_ = record_;
@@ -730,6 +732,24 @@ void ScenarioJob::complete_aggregation(ResultCollector::Update& update,
     progress_record_->set_repetition_count(count_repetitions(get_request()));
     progress_record_->set_model_version(context_.twin.get_model().version);
   }
+}
+
+void ScenarioJob::complete_repetition(const ResultCollector::Update& update,
+                                      std::size_t object_count) {
+  repetition_ = select_next_extension(get_request(), update.ordered_count,
+                                      update.is_settled, object_count);
+  if (get_request().has_settling()) {
+    // The request then states the values that reproduce the result.
+    pb::SettlingPlan& plan = *record_.mutable_request()->mutable_settling();
+    if (update.is_settled) plan.clear_is_extensible();
+    if (update.is_count_raised)
+      plan.set_reproducing_replication_count(update.ordered_count);
+  }
+  if (is_screening(get_request()))
+    repetition_ = advance_study(get_request(), result_);
+  if (!repetition_ || (inherited_request_ &&
+                       inherited_request_->horizon() == repetition_->horizon()))
+    finish_job(pb::ScenarioRecord::DONE);
 }
 
 void ScenarioJob::update_progress() {

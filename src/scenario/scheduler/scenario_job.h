@@ -145,6 +145,8 @@ class ScenarioJob {
                               ResultCollector::Replications replications);
   void complete_aggregation(ResultCollector::Update& update,
                             std::size_t object_count);
+  void complete_repetition(const ResultCollector::Update& update,
+                           std::size_t object_count);
   void update_progress();
   // Returns whether the permanently failed run gets another attempt.
   bool raise_worker_count(std::uint32_t run_index,

@@ -47,8 +47,12 @@ ResultCollector::Update ResultCollector::add_replications(
     aggregator.encode_result(update.record, /*includes_state=*/false);
   update.is_settled = aggregator.is_settled();
   update.is_complete = is_complete();
+  update.is_count_raised = is_count_raised_;
+  update.ordered_count = ordered_count_;
   update.replication_end = predict_replication_count();
-  if (saves_progress && ordered_count_ > saved_count_ && !update.is_complete) {
+  // A saved record lacks is_count_raised_.
+  if (saves_progress && ordered_count_ > saved_count_ && !update.is_complete &&
+      !is_count_raised_) {
     saved_count_ = ordered_count_;
     pb::ScenarioRecord& saved = update.saved_record.emplace();
     saved.set_saved_replication_count(saved_count_);
@@ -57,11 +61,24 @@ ResultCollector::Update ResultCollector::add_replications(
   return update;
 }
 
+bool ResultCollector::is_precise() const {
+  return initial_record_.request().has_precision() &&
+         ordered_count_ >= kFirstReplicationCount &&
+         ordered_->compute_precision_ratio() <= 1;
+}
+
 bool ResultCollector::is_complete() const {
   const pb::ScenarioRequest& request = initial_record_.request();
   return ordered_count_ == request.replication_count() ||
-         (request.has_precision() && ordered_count_ >= kFirstReplicationCount &&
-          ordered_->compute_precision_ratio() <= 1);
+         (ordered_count_ >= request.settling().min_replication_count() &&
+          is_precise());
+}
+
+void ResultCollector::add_next_replication(
+    const std::vector<pb::RunResult>& runs) {
+  // Only the minimum lets a replication follow precise ones.
+  is_count_raised_ |= is_precise();
+  ordered_->add_replication(ordered_count_++, runs);
 }
 
 std::uint32_t ResultCollector::predict_replication_count() const {
@@ -70,9 +87,9 @@ std::uint32_t ResultCollector::predict_replication_count() const {
     return count_initial_replications(request);
   // An interval narrows with the square root of the count.
   const double ratio = ordered_->compute_precision_ratio();
-  return static_cast<std::uint32_t>(std::min<double>(
+  return static_cast<std::uint32_t>(std::clamp<double>(
       std::ceil(ordered_count_ * ratio * ratio) + kSpareReplicationCount,
-      request.replication_count()));
+      request.settling().min_replication_count(), request.replication_count()));
 }
 
 void ResultCollector::add_replication(std::uint32_t replication,
@@ -91,14 +108,13 @@ void ResultCollector::add_replication(std::uint32_t replication,
       provisional_->add_replication(replication, runs);
   }
   if (replication == ordered_count_) {
-    ordered_->add_replication(ordered_count_++, runs);
+    add_next_replication(runs);
   } else {
     early_replications_[replication] = results;
   }
   while (early_replications_.contains(ordered_count_) && !is_complete()) {
     const auto next = early_replications_.extract(ordered_count_);
-    ordered_->add_replication(ordered_count_++,
-                              parse_run_results(next.mapped()));
+    add_next_replication(parse_run_results(next.mapped()));
   }
   if (early_replications_.lower_bound(needed_count) ==
       early_replications_.begin())

@@ -42,6 +42,10 @@ class ResultCollector {
     bool is_settled = false;
     // Whether the result is final.
     bool is_complete = false;
+    // Whether fewer replications than the minimum have reached the precision.
+    bool is_count_raised = false;
+    // Those before the first missing one.
+    std::uint32_t ordered_count = 0;
     // The replications before this index will probably be needed.
     std::uint32_t replication_end = 0;
   };
@@ -56,7 +60,9 @@ class ResultCollector {
                           bool saves_progress);
 
  private:
+  bool is_precise() const;
   bool is_complete() const;
+  void add_next_replication(const std::vector<pb::RunResult>& runs);
   std::uint32_t predict_replication_count() const;
   // `runs` are the parsed `results`.
   void add_replication(std::uint32_t replication, const RunResults& results,
@@ -67,6 +73,7 @@ class ResultCollector {
   std::unique_ptr<ResultAggregator> ordered_;
   std::uint32_t ordered_count_;
   std::uint32_t saved_count_;
+  bool is_count_raised_ = false;
   // Parsed, they would take several times the memory.
   Replications early_replications_;
   // Also has those of early_replications_ that count; null while none does.

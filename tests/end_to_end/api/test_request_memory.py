@@ -9,6 +9,7 @@ import pytest
 from end_to_end.known_issues.conftest import start_api
 from end_to_end.known_issues.plants import (
     create_line,
+    create_parallel_lines,
     create_plant,
     create_station,
     get_start_time,
@@ -17,7 +18,6 @@ from end_to_end.known_issues.test_known_memory_issues import (
     BUDGET_OPTION,
     check_memory_growth,
 )
-from end_to_end.known_issues.test_known_what_if_issues import create_parallel_lines
 from local_cluster import wait_until
 from support.api_contract import LINE_PLANT, MILLISECOND, SECOND, check_error
 from support.what_if_support import run_scenario

@@ -149,3 +149,17 @@ def test_change_that_is_too_fast_for_the_planned_orders_is_refused(start_cluster
 
     check_error(refusal, 400, "invalid", "sustains 10000 planned orders")
     assert set_parameters(cluster, "line-in", interval="100ms").status == 200
+
+
+def test_edited_plant_of_a_what_if_is_checked_with_the_live_changes(start_cluster):
+    cluster = start_cluster(plant=create_plant(), node_count=1)
+    change = set_parameters(cluster, "edited-0", travel_time="1ms")
+    time_ns = parse_time(change.json["time"])
+    cluster.wait_for_commit(time_ns)
+    request = {"horizon": "1s", "plant": create_plant("edited-1", travel_time="1ms")}
+
+    response = post_until_decided(cluster, "/v1/scenarios", request)
+
+    check_error(response, 400, "invalid", "events/s")
+    request["at"] = time_ns - 1
+    assert post_until_decided(cluster, "/v1/scenarios", request).status == 202

@@ -5,8 +5,7 @@ import os
 
 import pytest
 
-from end_to_end.known_issues.plants import commit_request
-from end_to_end.known_issues.test_known_what_if_issues import create_parallel_lines
+from end_to_end.known_issues.plants import commit_request, create_parallel_lines
 from local_cluster import read_peak_memory_mib
 from support.known_issues import check_promise, timing_dependent_failure
 

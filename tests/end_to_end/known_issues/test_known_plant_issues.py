@@ -1,7 +1,6 @@
 """Open bugs of edits, corrections and queries."""
 
 import json
-import time
 
 from end_to_end.known_issues.plants import (
     commit_request,
@@ -12,13 +11,8 @@ from end_to_end.known_issues.plants import (
     get_start_time,
     list_part_ids,
 )
-from local_cluster import parse_time, run_twinwarp
 from support.api_contract import MILLISECOND, SECOND
-from support.known_issues import (
-    check_promise,
-    expected_failure,
-    timing_dependent_failure,
-)
+from support.known_issues import check_promise, expected_failure
 
 
 # Known issue: A second exchange of the same two names is ignored.
@@ -80,53 +74,17 @@ def test_each_of_20_looped_areas_counts_a_body_once(start_api):
         check_promise(job_count == body_count, f"{name=} {job_count=} {body_count=}")
 
 
-# Known issue: A shipped body with a generated ID keeps its first trace if it returns.
+# Known issue: A shipped body with a generated ID counts as a further job if it returns.
 @expected_failure
-def test_trace_of_a_readopted_body_has_its_last_stay(start_api):
-    belt = {"name": "belt", "type": "conveyor", "capacity": 9, "travel_time": "200ms"}
-    line = create_line(create_station("weld", "500ms"), belt)
+def test_returned_body_with_a_generated_id_is_one_job(start_api):
+    line = create_line(create_station("weld", "500ms", initial_parts=1))
+    line[0]["interval"] = "9h"
     api = start_api(create_plant(line), "--initial-downtime=10s")
-    move = {"changes": [{"part": "P0-1", "move_to": "belt"}]}
-    move_time = commit_request(api, "/v1/changes", move)
-    api.cluster.wait_for_commit(move_time + SECOND)
+    api.cluster.wait_for_commit(get_start_time(api) + 10 * SECOND)
+    (body_id,) = {event["part"] for event in list_departures(api, object="out")}
+    move = {"changes": [{"part": body_id, "move_to": "weld"}]}
+    api.cluster.wait_for_commit(commit_request(api, "/v1/changes", move) + SECOND)
 
-    trace = api.get_json("/v1/parts/P0-1")
+    job_count = api.get_json("/v1/kpis")["plant"]["job_count"]
 
-    assert not trace["present"]
-    check_promise(parse_time(trace["last_seen"]) >= move_time, trace)
-
-
-# Known issue: `twinwarp change` can report a rejected move as committed.
-@expected_failure
-def test_change_fails_if_one_of_two_moves_is_rejected(start_api, tmp_path):
-    weld, paint = (create_station(name, "100h") for name in ("weld", "paint"))
-    api = start_api(create_plant(create_line(weld, create_buffer("store", 2), paint)))
-    contents = {"weld": ["A"], "store": ["D"], "paint": ["C"]}
-    commit_request(api, "/v1/inventory", {"objects": contents})
-    path = tmp_path / "changes.json"
-    path.write_text(json.dumps([{"part": x, "move_to": "store"} for x in "AB"]))
-
-    result = run_twinwarp("change", path, "--url", api.cluster.url, check=False)
-
-    check_promise(result.returncode != 0, result.stdout)
-
-
-# Known issue: During a long hold, a speculative read can lack parts from other LPs.
-@timing_dependent_failure
-def test_speculative_read_has_the_parts_of_other_lps(start_api):
-    line = [x | {"lp": 0} for x in create_line(create_station("weld", "100ms"))]
-    line[-1]["lp"] = 1
-    # This line reaches the limit of uncommitted events within seconds.
-    fast_line = create_line(create_station("glue", "400us"), prefix="fast-")
-    api = start_api(create_plant(line + [x | {"lp": 2} for x in fast_line]))
-    api.post_readings([], source="gateway", watermark=time.time_ns())
-    reads = []
-    for _ in range(18):
-        time.sleep(0.5)
-        reads.append(api.get_json("/v1/objects/out", consistency="speculative"))
-    api.cluster.wait_for_commit(max(parse_time(read["time"]) for read in reads))
-
-    for read in reads:
-        expected = api.get_json("/v1/objects/out", at=read["time"])["state"]
-        missing_count = expected["departed_count"] - read["state"]["departed_count"]
-        check_promise(missing_count <= 2, f"{missing_count=}")
+    check_promise(job_count == 1, job_count)

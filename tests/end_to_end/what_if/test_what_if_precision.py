@@ -2,8 +2,9 @@
 
 import pytest
 
-from local_cluster import run_twinwarp
-from support.api_contract import ApiClient
+from end_to_end.known_issues.plants import get_start_time
+from local_cluster import REPOSITORY, run_twinwarp
+from support.api_contract import SECOND, ApiClient
 from support.what_if_support import run_scenario
 
 pytestmark = pytest.mark.idle_cores
@@ -71,3 +72,23 @@ def test_count_is_from_five_to_the_maximum(api, precision, expected_count):
         "what-if", "--url", api.cluster.urls[0], "--precision", precision
     )
     assert f"replications: {expected_count} of at most 30" in process.stdout
+
+
+def test_default_extension_is_that_of_the_final_count(start_cluster):
+    plant = REPOSITORY / "examples/repair-crews.json"
+    options = "--forecast-horizon=0s", "--initial-downtime=6h", "--seed=1"
+    api = ApiClient(start_cluster(*options, plant=plant, node_count=1))
+    fork_time = get_start_time(api) + 5 * 3600 * SECOND
+    api.cluster.wait_for_commit(fork_time)
+    change = {"object": "weld", "stop_for": "60m", "after": "50m"}
+    request = {"at": fork_time, "horizon": "2h", "baseline": True, "changes": [change]}
+    precision = {"kpi": "job_count", "half_width": 7}
+    for seed in (300, 400, 500):
+        scenario = run_scenario(api, seed=seed, precision=precision, **request)
+
+        result = scenario["result"]
+        count = result["replication_count"]
+        assert get_widest_half_width(result) <= 7 or count == 30
+        fixed = run_scenario(api, seed=seed, replications=count, **request)
+        assert result == fixed["result"], seed
+        assert result == run_scenario(api, **scenario["request"])["result"]
