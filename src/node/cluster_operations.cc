@@ -172,6 +172,18 @@ absl::Status adopt_pending_genesis(const pb::Genesis& pending,
       pending.cluster_id()));
 }
 
+// Adds the declared nodes, and then removes those that the last epoch has done
+// without, like Coordinator::may_declare_lost. Only a coordinator knows them.
+void add_lost_participants(HttpClient& client, std::set<NodeIndex>& nodes) {
+  const absl::StatusOr<json> status = client.request_json("GET", "/v1/status");
+  if (!status.ok() || !status->value("confirmed", false)) return;
+  nodes.merge(status->value("lost_nodes", std::set<NodeIndex>()));
+  for (const json& node : status->at("nodes")) {
+    if (node.at("state") == "evicted")
+      nodes.erase(node.at("index").get<NodeIndex>());
+  }
+}
+
 absl::Status check_lost_node(HttpClient& client, NodeIndex node,
                              Duration timeout) {
   const absl::Status status = retry_until_available(
@@ -387,13 +399,16 @@ absl::Status declare_nodes_lost(HttpClient& client,
                                 const std::vector<NodeIndex>& nodes,
                                 Duration timeout) {
   const std::set<NodeIndex> distinct_nodes(nodes.begin(), nodes.end());
-  if (distinct_nodes.size() > kMaxFaultCount) {
+  // The coordinator would refuse only after the first declarations.
+  std::set<NodeIndex> lost_nodes = distinct_nodes;
+  if (distinct_nodes.size() > 1) add_lost_participants(client, lost_nodes);
+  if (lost_nodes.size() > kMaxFaultCount) {
     TWINWARP_ASSIGN_OR_RETURN(const ZoneMap zones, fetch_zones(client));
-    if (!is_within_fault_model(zones, distinct_nodes)) {
-      return absl::InvalidArgumentError(
-          fmt::format("nodes [{}] cannot be declared lost; the limit is two "
-                      "nodes, or one zone",
-                      fmt::join(distinct_nodes, ", ")));
+    if (!is_within_fault_model(zones, lost_nodes)) {
+      return absl::InvalidArgumentError(fmt::format(
+          "nodes [{}] cannot be declared lost together; the limit is two "
+          "nodes, or one zone",
+          fmt::join(lost_nodes, ", ")));
     }
   }
   if (distinct_nodes.size() > 1) {

@@ -3,6 +3,7 @@
 import contextlib
 import json
 import shutil
+import signal
 import subprocess
 import time
 
@@ -30,6 +31,25 @@ def test_failed_loss_declaration_does_not_combine_with_the_next(start_cluster):
 
     run_cluster_command(cluster, "declare-lost", "--node", 3, "--node", 4)
     cluster.wait_for_commit(time.time_ns())
+
+
+def test_refused_loss_declaration_declares_none_of_its_nodes(start_cluster):
+    cluster = start_cluster("--grace-period=1s", "--forecast-horizon=0s", node_count=8)
+    for node in range(8):
+        cluster.signal_node(node, signal.SIGSTOP)
+    for node in range(8):
+        cluster.kill_node(node)
+    for node in range(5):
+        cluster.start_node(node)
+    wait_until(lambda: cluster.get_json("/v1/status")["awaited_nodes"] == [5, 6, 7])
+    run_cluster_command(cluster, "declare-lost", "--node", 5)
+
+    result = run_cluster_command(
+        cluster, "declare-lost", "--node", 6, "--node", 7, check=False
+    )
+
+    assert "the limit is two" in result.stderr
+    assert cluster.get_json("/v1/status")["lost_nodes"] == [5]
 
 
 def test_former_machine_reports_that_it_was_replaced(start_cluster, tmp_path):
