@@ -39,7 +39,7 @@ whose tests show only some of them.
 
 | Reason | Examples |
 |---|---|
-| A fault costs only time, or an explicit error | A relieved node slows a catch-up (`starved_node_is_not_relieved`). `plant apply` needs a node with a link to the coordinator (`cut_between_router_and_primary`). A read-only disk counts as absent (`full_disk_blocks_cold_start`). A value file that is unreadable for 12 s is copied again (`transient_read_error_erases_segments`). `declare-lost` of several nodes can stop halfway at the limit of two. A column `SpeedQuality` with scores fails a historian file until it is ignored by name. The Python `Writer` does not split a request after a proxy's 413. |
+| A fault costs only time, or an explicit error | A relieved node slows a catch-up (`starved_node_is_not_relieved`). `plant apply` needs a node with a link to the coordinator (`cut_between_router_and_primary`). A read-only disk counts as absent (`full_disk_blocks_cold_start`). A value file that is unreadable for 12 s is copied again (`transient_read_error_erases_segments`). A column `SpeedQuality` with scores fails a historian file until it is ignored by name. The Python `Writer` does not split a request after a proxy's 413. |
 | The outcome of a request without a response is unknown | `unfenced_requests`, `timed_out_declaration_is_chosen`, `command_failures`, `paused_request_advances_new_hold` |
 | It is beyond the fault model | A clone with its memory (`replaced_voter_splits_cluster`); a third wrong clock (`corrected_clock_jump_commits_future`) |
 | The input has its documented meaning | A lone `quality=64`, a counter's jump below the limit, a gate that stays released until its next reading, a compressed body without `Twinwarp-Source`, a Python thread that pauses and then writes old readings |
