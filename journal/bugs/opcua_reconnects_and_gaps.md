@@ -47,4 +47,4 @@ The sensor has bad quality for that time, so the answer is marked as unobserved.
 ## Cost
 
 One small file is rewritten in each round, without a sync. Each start stores one more reading of every unchanged tag. After an outage of the cluster, a source can stall commit for as long again.
-A server that shortens a queue to one value without saying so cannot be detected.
+A server that shortens a queue to one value without saying so is [detected by its clock](opcua_queue_size_one_loses_silently.md).

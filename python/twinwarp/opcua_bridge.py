@@ -356,6 +356,7 @@ class OpcUaBridge:
                     messages,
                     subscription.queue_size,
                     last_time + round_nanoseconds,
+                    has_backlog,
                 ),
             )
             if not result.MoreNotifications:
@@ -401,6 +402,7 @@ class OpcUaBridge:
         messages: list[Optional[ua.NotificationMessage]],
         queue_size: int,
         min_overflow_time: int,
+        has_backlog: bool = False,
     ) -> list[int]:
         """Returns the sequence numbers to acknowledge."""
         progress = self._progress
@@ -413,7 +415,11 @@ class OpcUaBridge:
                 continue
             numbers.add(message.SequenceNumber)
             oldest_time = self._recorder.write_message(
-                message, progress.complete_time, queue_size, min_overflow_time
+                message,
+                progress.complete_time,
+                queue_size,
+                min_overflow_time,
+                has_backlog,
             )
             if oldest_time is not None:
                 self._unarchived_times[message.SequenceNumber] = oldest_time

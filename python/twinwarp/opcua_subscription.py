@@ -1,5 +1,6 @@
 """Creates the subscription of the OPC UA bridge, or adopts an earlier one."""
 
+import contextlib
 import dataclasses
 from typing import (
     Any,
@@ -15,6 +16,7 @@ from typing import (
 import asyncua
 from asyncua import ua
 
+from twinwarp.opcua_queue_probe import create_probe_item
 from twinwarp.opcua_tags import Tag, resolve_node
 
 _Item = TypeVar("_Item")
@@ -165,6 +167,10 @@ async def create_subscription(
             if results[index].StatusCode.is_good():
                 cause = f"the server reports no repeated value of tag={tag.node!r}"
                 record_problem("refused_filters", cause)
+    # A server may refuse this item, which the bridge does not need otherwise.
+    probe_item = create_probe_item(len(tags), settings.compute_queue_size())
+    with contextlib.suppress(ua.UaStatusCodeError):
+        await _create_items(session, subscription_id, [probe_item])
     queue_size = min(
         (x.RevisedQueueSize for x in results if x.StatusCode.is_good()), default=2
     )

@@ -6,6 +6,7 @@ from typing import Any, Callable, Mapping, Optional
 from asyncua import ua
 
 from twinwarp.model import Reading, Value, convert_to_nanoseconds, convert_value
+from twinwarp.opcua_queue_probe import QueueProbe
 from twinwarp.opcua_tags import Tag
 from twinwarp.writer import Writer, compute_next_sequence
 
@@ -39,6 +40,7 @@ class ValueRecorder:
         self._ignored_times: dict[str, Optional[int]] = {}
         # What write_current_values will write, by sensor.
         self._current_values: dict[str, Value] = {}
+        self._probe = QueueProbe()
 
     def create_snapshot(self, watermark: int) -> dict[str, Any]:
         """Returns what a restarted bridge needs, as JSON values."""
@@ -49,6 +51,7 @@ class ValueRecorder:
             "level_bits": list(self._level_bits),
             "initial_sensors": list(self._initial_sensors),
             "ignored_times": self._ignored_times,
+            "probe_time": self._probe.last_time,
         }
 
     def restore_snapshot(self, snapshot: Mapping[str, Any]) -> None:
@@ -56,6 +59,7 @@ class ValueRecorder:
         self._level_bits = set(snapshot["level_bits"])
         self._initial_sensors = set(snapshot["initial_sensors"])
         self._ignored_times = snapshot["ignored_times"]
+        self._probe = QueueProbe(snapshot.get("probe_time"))
 
     def has_event_kind(self, tag: Tag) -> bool:
         return self._sensors[tag.sensor]["kind"] in _EVENT_KINDS
@@ -65,6 +69,7 @@ class ValueRecorder:
         return self.has_event_kind(tag) and not is_level
 
     def expect_initial_values(self) -> None:
+        self._probe = QueueProbe()
         self._initial_sensors = {x.sensor for x in self._tags if self.has_event_kind(x)}
 
     def write_message(
@@ -73,6 +78,7 @@ class ValueRecorder:
         complete_time: int,
         queue_size: int,
         min_overflow_time: int,
+        has_backlog: bool = False,
     ) -> Optional[int]:
         """Returns the time of its oldest reading.
 
@@ -80,9 +86,19 @@ class ValueRecorder:
         `queue_size` values of one tag that begin after `min_overflow_time`.
         """
         samples = collections.defaultdict(list)
+        probe_times = []
         for notification in message.NotificationData:
             for item in getattr(notification, "MonitoredItems", None) or ():
-                samples[self._tags[item.ClientHandle]].append(item.Value)
+                if item.ClientHandle < len(self._tags):
+                    samples[self._tags[item.ClientHandle]].append(item.Value)
+                elif probe_time := _find_time(item.Value):
+                    probe_times.append(probe_time)
+        if self._probe.record_values(probe_times, has_backlog) and all(
+            len(queue) == 1 for queue in samples.values()
+        ):
+            cause = "the server's queue had only a tag's last value"
+            self._record_problem("short_queues", cause)
+            queue_size = 1
         times = []
         for tag, queue in samples.items():
             for sample in queue:

@@ -73,6 +73,23 @@ class BridgeTest(unittest.TestCase):
         )
         self.assertEqual(self.bridge.get_counts()["overflows"], 2)
 
+    def test_skipped_values_of_the_clock_show_a_queue_of_one_value(self) -> None:
+        def store_values(seconds: list[int], has_backlog: bool) -> None:
+            result = create_result(1, *seconds)
+            items = result.NotificationMessage.NotificationData[0].MonitoredItems
+            items += [ua.MonitoredItemNotification(1, x.Value) for x in items]
+            messages = [result.NotificationMessage]
+            self.bridge._store_messages(result, messages, 9, 0, has_backlog)
+
+        # A stall of the server, and a complete backlog.
+        for seconds in ([1], [5], [6]):
+            store_values(seconds, has_backlog=False)
+        store_values([7, 8, 9], has_backlog=True)
+        store_values([12], has_backlog=True)
+        values = [call.args[1] for call in self.writer.write.call_args_list]
+        self.assertEqual(values, [1, 5, 6, 7, 8, 9, None, 12])
+        self.assertEqual(self.bridge.get_counts()["short_queues"], 1)
+
     def test_initial_event_is_ignored_also_when_it_is_sent_again(self) -> None:
         arguments = ([Tag("i=1", "s")], {"s": {"kind": "verdict"}}, self.writer, print)
         recorder = ValueRecorder(*arguments)
