@@ -7,6 +7,7 @@
 #include <array>
 
 #include "absl/strings/ascii.h"
+#include "formats/known_units.h"
 #include "formats/series/field_names.h"
 #include "plant/definition/sensors.h"
 
@@ -103,15 +104,23 @@ absl::StatusOr<Value> BatchBuilder::convert_value(SensorIndex sensor,
   }
   const std::string name =
       plant::get_sensor_name(get_plant(), sensor, sample.time);
+  const std::string& declared = get_plant().sensors[sensor].unit;
+  const bool is_declared =
+      canonicalize_unit(declared) == canonicalize_unit(text->unit) &&
+      !declared.empty();
   // The plant has only the units of its newest revision.
-  if (const std::string& declared = get_plant().sensors[sensor].unit;
-      !declared.empty() &&
-      get_plant().find_revision(sample.time) == get_plant().revision &&
-      canonicalize_unit(declared) != canonicalize_unit(text->unit)) {
+  if (!declared.empty() && !is_declared &&
+      get_plant().find_revision(sample.time) == get_plant().revision) {
     return absl::InvalidArgumentError(fmt::format(
         "unit=\"{}\" differs from unit=\"{}\" of sensor=\"{}\"; units are not "
         "converted",
         text->unit, declared, name));
+  }
+  if (!is_declared && !is_known_unit(text->unit)) {
+    return absl::InvalidArgumentError(fmt::format(
+        "value=\"{:.60} {}\" may be an error text; if \"{}\" is a unit, give "
+        "it as the sensor's unit in the plant file",
+        text->number, text->unit, text->unit));
   }
   const std::string& unit =
       units_.try_emplace(std::pair(sensor, name), text->unit).first->second;

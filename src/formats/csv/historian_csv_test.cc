@@ -911,6 +911,22 @@ TEST_F(HistorianCsvTest, QualityDescribesEachUnitOfItsTagButNoIndex) {
       ElementsAre("a@0=null", "weld.b@0=null"));
 }
 
+TEST_F(HistorianCsvTest, UncommonUnitMustBeDeclared) {
+  const auto plant = plant::parse_plant(R"({"format": 1,
+    "objects": [{"name": "in", "type": "source", "interval": "1s",
+                 "next": ["out"]},
+                {"name": "out", "type": "sink"}],
+    "sensors": [{"name": "a", "object": "in", "kind": "analog"},
+                {"name": "b", "object": "in", "kind": "analog",
+                 "unit": "Bruch"}]})")
+                         .value();
+  for (const std::string sensor : {"a", "b"}) {
+    const auto file = parse_plant_readings(
+        "time," + sensor + "\n2027-01-07T06:00:00Z,0 Bruch", *plant, options);
+    EXPECT_EQ(file.ok(), sensor == "b") << file.status();
+  }
+}
+
 TEST_F(HistorianCsvTest, NameOfAUnitEqualsItsSymbol) {
   const auto plant = plant::parse_plant(R"({"format": 1,
     "objects": [{"name": "in", "type": "source", "interval": "1s",
