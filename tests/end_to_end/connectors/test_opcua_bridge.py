@@ -3,6 +3,7 @@
 import contextlib
 import json
 import os
+import re
 import signal
 import socket
 import subprocess
@@ -349,6 +350,27 @@ def test_server_that_is_lost_before_the_first_watermark_is_an_outage(create_site
         wait_until(lambda: site.list_values("fault", start) == [0, None])
         is_link_repaired = True
         wait_until(lambda: site.list_values("fault", start)[-1] == 0)
+
+
+def test_documented_commands_start_a_bridge(create_site):
+    site = create_site(1)
+    page = (REPOSITORY / "docs/opcua.md").read_text()
+    script = "".join(re.findall(r"```sh\n(.*?)```", page, re.DOTALL))
+    # The test's cluster has no credentials.
+    replacements = {
+        r"pip install .*|--token-file \S+ --ca-file \S+": "",
+        "twinwarp-opcua": f"exec {PEERS}/python/bin/python -m twinwarp.opcua",
+        r"\bURL\b": site.cluster.url,
+        "plc7:4840": f"127.0.0.1:{site.port}",
+        "plc7.der": "server.pem",
+    }
+    for pattern, replacement in replacements.items():
+        script = re.sub(pattern, replacement, script)
+    environment = {"PYTHONPATH": str(REPOSITORY / "python")}
+    environment["HOME"] = str(site.directory)
+    site.start_process(["bash", "-ec", script], environment, cwd=site.directory)
+    start = site.cluster.get_commit_point()
+    wait_until(lambda: site.list_values("tag0", start))
 
 
 def test_units():

@@ -7,6 +7,7 @@ import re
 import select
 import shlex
 import subprocess
+import sys
 import time
 
 import pytest
@@ -27,14 +28,14 @@ WELD_PAGES = (
     "mqtt",
     "telegraf",
 )
+# tests/package_lifecycle.sh follows their steps that need the package.
+CREDENTIAL_PAGES = ("security", "operations")
 EXCLUDED_PAGES = {
-    "operations": "needs several machines; tests/package_lifecycle.sh follows it",
-    "security": "needs a cluster with credentials, as in operations/test_tokens.py",
     "performance": "benchmarks",
     "plant-validation": "benchmarks",
 }
-# A million readings a second, and a plant of 60,000 objects.
-EXCLUDED_PATTERN = re.compile(r"--shard \$I|--objects 60000")
+# A million readings a second, a plant of 60,000 objects, and uninitialized nodes.
+EXCLUDED_PATTERN = re.compile(r"--shard \$I|--objects 60000|cluster init --config")
 # The retries wait for the first forecast of a new cluster.
 PRELUDE = """set -e -o pipefail
 curl() { command curl -sSf --retry 30 --retry-delay 1 --retry-all-errors "$@"; }
@@ -161,6 +162,39 @@ def test_examples_of_a_weld_station(start_cluster, tmp_path):
     run_examples(WELD_PAGES, cluster, plant, tmp_path)
 
 
+def test_examples_with_credentials(start_cluster, tmp_path):
+    cluster = start_cluster(
+        "--tls", "--lateness=5s", plant=create_weld_plant(), node_count=1
+    )
+    credentials = cluster.directory / "credentials"
+    variables = {
+        "TWINWARP_URL": cluster.url,
+        "TWINWARP_CA_FILE": str(credentials / "ca.pem"),
+        "TWINWARP_TOKEN": (credentials / "tokens/admin.token").read_text().strip(),
+    }
+    program = PAGES["python"].read_text().split("```python")[1].split("```")[0]
+    names = f"URLS, TOKEN = {cluster.urls!r}, {variables['TWINWARP_TOKEN']!r}\n"
+    subprocess.run(
+        [sys.executable, "-c", names + program.replace('"8h"', '"1h"')],
+        cwd=credentials,
+        env={"PYTHONPATH": str(REPOSITORY / "python")},
+        check=True,
+    )
+
+    replacements = {
+        "cluster.json": cluster.directory / "node-config.json",
+        "/backup/twin": tmp_path / "backup",
+        "/mnt/twin1 /mnt/twin3 /mnt/twin4": cluster.directory,
+        "2026-03-02T06:00:00Z": time.time_ns(),
+    }
+    for command in itertools.chain.from_iterable(map(list_commands, CREDENTIAL_PAGES)):
+        if "--data-dir" in command:
+            cluster.stop()
+        for text, replacement in replacements.items():
+            command = command.replace(text, str(replacement))
+        check_exit(start_shell(command, tmp_path, **variables))
+
+
 @pytest.mark.idle_cores
 def test_examples_of_the_body_and_paint_plant(start_cluster, tmp_path):
     plant = json.loads((REPOSITORY / "examples/body-and-paint.json").read_text())
@@ -169,7 +203,8 @@ def test_examples_of_the_body_and_paint_plant(start_cluster, tmp_path):
         calendar["time_zone"] = f"Etc/GMT{time.gmtime().tm_hour - 11:+}"
     cluster = start_cluster("--initial-downtime=7h", plant=plant, node_count=1)
     cluster.wait_for_commit(time.time_ns())
-    pages = sorted(PAGES.keys() - {*SCRIPT_PAGES, *WELD_PAGES, *EXCLUDED_PAGES})
+    other_pages = {*SCRIPT_PAGES, *WELD_PAGES, *CREDENTIAL_PAGES, *EXCLUDED_PAGES}
+    pages = sorted(PAGES.keys() - other_pages)
     # Its example shortens the lateness.
     pages.sort(key=lambda page: page == "configuration")
     run_examples(pages, cluster, plant, tmp_path)
