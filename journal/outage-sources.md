@@ -42,11 +42,30 @@ These two gateways forward the same bytes after an outage of 20 s: five pulses i
 Pulses alone cannot decide that, so `restate` takes the first reading and names the interval in `warnings`.
 A sampled value in the buffer decides it, since it continues during a stop. An analog value with a deadband then errs toward unobserved.
 
+## Writers that poll
+
+A close marked a poller's sensors after each poll, and a writer without a hold was never missed. Both now have one timeout: `max_hold` plus twice the interval.
+
+| These send the same requests | Until | So |
+|---|---|---|
+| A script that writes once and ends, and a poller's first poll | The second poll | The first close marks. |
+| A poller that has stopped, and one whose next poll is to come | The timeout | That time counts as observed, like the time between two polls. |
+| A poller on a running station, and a writer of changes | A repeated value | Only a repeat among nine evenly spaced readings arms the timeout. |
+
+The coordinator keeps the pollers that close in the register, since only it knows whether one holds again. A primary keeps the interval of a writer without a hold in the sensor's binding, which its replicas have.
+Only the chosen option was built.
+
+| Option | Why not |
+|---|---|
+| A close marks, but releases no gate | A stopped connector would then give a running station no jobs. |
+| The model releases a gate `max_hold` after a close | A poller with a longer interval keeps its modeled jobs, and its `observed_share` stays near 0. |
+| Every silence of `max_hold` without a hold is an outage | Each stop of a station whose writer reports only changes would get modeled jobs. |
+| Two brief holds make a poller | The first version. It took a connector that restarts at once for one, which `HoldTest.ACloseIsLoggedAsAnOutageAlsoIfTheCoordinatorThenFails` showed. The absence must exceed the hold. |
+
 ## Limits
 
-- A gap in the middle of a buffer is not detected.
-- A backup lacks the sources of sensors. After a restore, a gate's return ends the outage of its object's `fault` sensor, whichever source that had.
-- A writer without a hold that stops without `DELETE` is not missed. One that reports only changes sends nothing whether it or its station has stopped.
+- A backup lacks the sources of sensors. After a restore, a gate's return therefore [ends no outage](bugs/restore_hides_outage_of_fault_source.md) of its object's `fault` sensor.
+- A writer without a hold that reports only changes sends nothing whether it or its station has stopped, so it is not missed.
 - The plan is in the primary's memory. If an epoch begins before a close is committed, a writer without a hold that has sent again since gets the mark after its newest reading.
 - A node that becomes a primary before it has received the bindings misses the marks of a loss in that moment.
 - Any expired hold, but no close, marks a sensor whose source an earlier release has not recorded.

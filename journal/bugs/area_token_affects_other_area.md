@@ -12,7 +12,7 @@
   `test_hold_belongs_to_the_areas_of_its_token`.
 - **Cost:** One query of the whole plant for each inventory or plan of a token with areas (not measured). The register
   has each holder's name twice on a cluster with tokens.
-- **Open:** A token that replaces one with more areas gets 403 until the former token's hold ends. The coordinator
+- **[Fixed since](replacing_token_cannot_continue_hold.md):** A token that replaces one with more areas gets 403 until the former token's hold ends. The coordinator
   does not know which tokens are valid.
 - **Not chosen:** Logging the areas with the readings and deciding in the model. That is exact also for what is not
   committed yet, but its refusal is only a discrepancy after a 200.

@@ -13,6 +13,6 @@
 
 - **Tests.** `CloseOutageTest`, `HoldTest.ACloseMarksNoSensorWhoseSourceIsUnknown` and `test_close_marks_only_the_areas_of_its_token`.
 - **Cost.** Commit uses waves instead of grants until it passes the time of a close. Not measured. After an upgrade, a close leaves an unbound sensor observed, as earlier releases did.
-- **Not fixed.** A poller with a new `Writer` for each poll has its gates released between polls: 29 jobs for a counter that rose by 4, with an `observed_share` near 0.
+- **[Fixed since](poller_gets_modeled_jobs.md).** A poller with a new `Writer` for each poll has its gates released between polls: 29 jobs for a counter that rose by 4, with an `observed_share` near 0.
   With `max_disorder=None` it gets 4. A close without a mark was rejected, since every stopped connector then counts as an observed stop, with no sign of it.
   Not built: a release of the gates only after `max_hold`, for which the model must tell a close from an expiry.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstddef>
 #include <cstdint>
+#include <functional>
 #include <string>
 #include <vector>
 
@@ -158,6 +159,7 @@ struct NodeContext {
   // See TwinNodeOptions.
   const std::vector<std::string> configured_zones = {};
   const std::uint32_t core_count = 1;
+  const std::function<bool(const std::string&)> is_token_revoked = {};
   const VoterSet voters{genesis};
   mutable std::uint32_t member_count = genesis.node_count();
 };

@@ -65,13 +65,64 @@ void OutageCoverage::add_late_reading(const Reading& reading) {
 
   Outage& outage = outages_[key];
   outage.first_late_time = std::min(outage.first_late_time, reading.time);
-  outage.max_interval = std::max(
-      outage.max_interval,
-      reading.time - std::max(outage.first_late_time, outage.last_late_time));
+  if (const Duration interval = reading.time - std::max(outage.first_late_time,
+                                                        outage.last_late_time);
+      interval > kOutageTolerance) {
+    outage.silences.emplace_back(outage.last_late_time, reading.time);
+  } else {
+    outage.max_short_interval = std::max(outage.max_short_interval, interval);
+  }
+  detect_polls(reading, outage);
   outage.last_late_time = reading.time;
   outage.has_samples |= sensor.kind == plant::SensorKind::kAnalog;
   outage.has_events |=
       is_kpi_sensor(sensor.kind) && !reports_faults(sensor.kind);
+}
+
+void OutageCoverage::detect_polls(const Reading& reading,
+                                  Outage& outage) const {
+  LateSeries& series =
+      outage.series.try_emplace(reading.sensor, LateSeries{reading})
+          .first->second;
+  const Reading last = std::exchange(series.last_reading, reading);
+  const Duration interval = reading.time - last.time;
+  const plant::SensorKind kind = plant_.sensors[reading.sensor].kind;
+  const bool is_event = kind == plant::SensorKind::kVerdict ||
+                        (kind == plant::SensorKind::kCycleComplete &&
+                         reading.value.get_number() != 0);
+  const bool is_repeat = !is_event && reading.value.without_provenance() ==
+                                          last.value.without_provenance();
+  // Samples continue during a stop, as repeats do.
+  if (interval > 0 &&
+      series.polls.record_reading(
+          interval, is_repeat || kind == plant::SensorKind::kAnalog))
+    outage.poll_interval = std::min(outage.poll_interval, interval);
+}
+
+Duration OutageCoverage::mark_gaps(const Outage& outage) {
+  Duration max_interval = outage.max_short_interval;
+  // The longest silence, and the longest interval beside it.
+  std::pair<Time, Time> longest;
+  Duration second_interval = max_interval;
+  for (const auto& [start, end] : outage.silences) {
+    if ((end - start) / 2 > outage.poll_interval) {
+      for (auto [sensor, mark] : outage.marks) {
+        if (mark.time >= end) continue;
+        mark.time = std::max(mark.time, start + 2 * outage.poll_interval);
+        result_.added_marks.insert(mark);
+      }
+    } else if (end - start > max_interval) {
+      second_interval = std::exchange(max_interval, end - start);
+      longest = {start, end};
+    } else {
+      second_interval = std::max(second_interval, end - start);
+    }
+  }
+  // Without polls, a gap equals a time without changes.
+  if (second_interval > 0 && max_interval > 2 * second_interval &&
+      longest.first < end_time_)
+    result_.doubtful_intervals.push_back(longest);
+  return max_interval;
 }
 
 bool OutageCoverage::is_awaiting_buffer() const {
@@ -134,8 +185,9 @@ void OutageCoverage::finish_outage(OutageKey key, Time time) {
   // A longer silence is a gap in the buffer, unless that has only events, which
   // also cease while their stations are stopped.
   const Duration max_silence =
-      std::max(2 * outage.max_interval, kOutageTolerance);
-  const bool may_be_stop = outage.has_events && !outage.has_samples;
+      std::max(2 * mark_gaps(outage), kOutageTolerance);
+  const bool may_be_stop = outage.has_events && !outage.has_samples &&
+                           outage.poll_interval == kMaxTime;
   if (outage.first_late_time - outage.start_time > max_silence) {
     if (!may_be_stop) return;
     result_.doubtful_intervals.emplace_back(outage.start_time,

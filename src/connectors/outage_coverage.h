@@ -7,6 +7,7 @@
 #include <utility>
 #include <vector>
 
+#include "ingest/poll_detector.h"
 #include "kernel/reading.h"
 #include "plant/definition/definition.h"
 
@@ -19,7 +20,7 @@ class OutageCoverage {
   struct Result {
     // The sensor and time of each mark that a replay leaves out.
     std::set<std::pair<SensorIndex, Time>> covered_marks;
-    // For the buffers that end before their outages.
+    // For the buffers that have gaps, or end before their outages.
     std::set<Reading, ReadingOrder> added_marks;
     // The intervals for which a buffer may be incomplete, although they count
     // as covered.
@@ -49,6 +50,11 @@ class OutageCoverage {
   // Has those of them that an anonymous late reading follows.
   static constexpr OutageKey kAnonymousKey = OutageKey{1} << 32;
 
+  struct LateSeries {
+    Reading last_reading;
+    PollDetector polls;
+  };
+
   struct Outage {
     bool is_awaiting_buffer() const {
       return !marks.empty() && first_late_time == kMaxTime;
@@ -59,8 +65,13 @@ class OutageCoverage {
     Time start_time = kMaxTime;
     Time first_late_time = kMaxTime;
     Time last_late_time = kMinTime;
-    // Between two consecutive late readings.
-    Duration max_interval = 0;
+    // The consecutive late readings that are over kOutageTolerance apart.
+    std::vector<std::pair<Time, Time>> silences;
+    // Between any other two.
+    Duration max_short_interval = 0;
+    std::map<SensorIndex, LateSeries> series;
+    // The shortest at which the source has polled a sensor.
+    Duration poll_interval = kMaxTime;
     // Whether there are late readings of an analog sensor, and of a gate or a
     // verdict.
     bool has_samples = false;
@@ -73,6 +84,9 @@ class OutageCoverage {
   // Moves the open mark of `sensor`, if it has one, to the outage `key`.
   void move_mark(SensorIndex sensor, OutageKey key);
   void add_sensor(SensorIndex sensor, OutageKey key);
+  void detect_polls(const Reading& reading, Outage& outage) const;
+  // Returns the longest interval between two late readings that is no gap.
+  Duration mark_gaps(const Outage& outage);
   // `time` is that of the source's return, or the end of the known readings.
   void finish_outage(OutageKey key, Time time);
 

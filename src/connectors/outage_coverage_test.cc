@@ -87,6 +87,25 @@ TEST_F(OutageCoverageTest, SamplesThatEndEarlyAreFollowedByMarks) {
   EXPECT_EQ(result.added_marks.begin()->time, 7 * kSecond);
 }
 
+TEST_F(OutageCoverageTest, GapAmongPollsIsMarked) {
+  add_mark("done", kGateway);
+  add_buffer("weld.fault", kGateway, 1, 10);
+  add_buffer("weld.fault", kGateway, 17, 19);
+  EXPECT_THAT(list_covered_sensors(), ElementsAre("done"));
+  ASSERT_EQ(result.added_marks.size(), 1);
+  EXPECT_EQ(result.added_marks.begin()->time, 12 * kSecond);
+}
+
+TEST_F(OutageCoverageTest, SilenceAmongEventsIsDoubtful) {
+  add_mark("done", kGateway);
+  add_buffer("done", kGateway, 1, 10);
+  add_buffer("done", kGateway, 17, 19);
+  EXPECT_THAT(list_covered_sensors(), ElementsAre("done"));
+  EXPECT_THAT(result.added_marks, IsEmpty());
+  EXPECT_THAT(result.doubtful_intervals,
+              ElementsAre(std::pair(10 * kSecond, 17 * kSecond)));
+}
+
 TEST_F(OutageCoverageTest, EventsAfterTheEndTimeCoverADoubtfulInterval) {
   add_mark("done", kGateway);
   EXPECT_TRUE(coverage.is_awaited(create_reading("a", 25, kGateway)));

@@ -198,7 +198,7 @@ void Coordinator::issue_fence(const pb::CommandFenceRequest& request,
   pb::CommandFence fence = fences_.issue_fence();
   if (!request.has_closed_source()) return reply(fence);
   if (!may_change_hold(proposer_.get_state(), request.closed_source(),
-                       request.areas()))
+                       request.areas(), context_.is_token_revoked))
     return reply(create_hold_owner_error(request.closed_source()));
   if (may_evicted_node_acknowledge(request.closed_source())) {
     return reply(absl::AbortedError(

@@ -20,7 +20,8 @@ struct DerivedWatermark {
   // As in SourceReport.
   std::optional<Time> clock_time;
   // How much lower `time` is because a heartbeat counts from the coordinator's
-  // last message. That does not keep the source from being current.
+  // last message, or from its source's previous request. That does not keep the
+  // source from being current.
   Duration clock_lag = 0;
   // Whether `time` is that of a heartbeat without a timestamp, and only a delay
   // of the request can keep it from being current.
@@ -93,6 +94,8 @@ struct IngestBatch {
   std::optional<RequestArrival> arrival;
   // Those of the request's token, if it has one; see sources/hold_owners.h.
   std::optional<std::set<std::string>> areas = std::nullopt;
+  // As in pb::HoldRequest.
+  std::string token_id = {};
 };
 
 inline bool is_refusal(Admission admission) {

@@ -21,6 +21,8 @@ struct DisorderedRequest {
   std::optional<Time> arrival_time;
   // The same by the node's monotonic clock, which may be wrong.
   Time estimated_arrival_time = kMinTime;
+  // Precedes its arrival if the network may have delayed it.
+  Time send_time = kMaxTime;
 };
 
 // `now` is the cluster's time: a node's own clock may be wrong.
@@ -38,9 +40,11 @@ inline DerivedWatermark derive_watermark(const DisorderedRequest& request,
   }
   if (request.heartbeat_time) {
     newest = derived.clock_time = request.heartbeat_time;
-  } else if (request.arrival_time &&
-             request.estimated_arrival_time > *request.arrival_time) {
-    derived.clock_lag = request.estimated_arrival_time - *request.arrival_time;
+  } else if (request.arrival_time) {
+    newest = std::min(*request.arrival_time, request.send_time);
+    derived.clock_lag =
+        std::max(request.estimated_arrival_time, *request.arrival_time) -
+        *newest;
   }
   derived.must_be_current = request.arrival_time && !request.heartbeat_time &&
                             request.max_disorder < kCurrentSourceLag;

@@ -7,6 +7,7 @@
 #include "absl/container/flat_hash_set.h"
 #include "cluster/version_history.h"
 #include "placement/placement.h"
+#include "sources/poller_table.h"
 #include "sources/source_id.h"
 #include "storage/storage_key.h"
 
@@ -30,6 +31,14 @@ Time get_unbound_reading_limit(const pb::Genesis& genesis) {
     }
   }
   return kMinTime;
+}
+
+std::optional<double> find_number(const Value& value) {
+  if (value.get_type() != Value::Type::kNumber &&
+      value.get_type() != Value::Type::kBoolean) {
+    return std::nullopt;
+  }
+  return value.get_number();
 }
 
 }  // namespace
@@ -66,17 +75,92 @@ GateSources::GateSources(const NodeContext& context, const ClusterView& view)
 }
 
 void GateSources::record_reading(const std::string& source,
-                                 const Reading& reading) {
+                                 const Reading& reading, bool is_holding) {
   Binding& binding = bindings_[reading.sensor];
   if (reading.time < binding.last_time) return;
-  const bool is_new =
-      std::exchange(binding.last_time, reading.time) == kMinTime;
-  if (!is_new && binding.entry.source() == source) return;
+  const bool is_bound =
+      binding.last_time != kMinTime && binding.entry.source() == source;
+  Duration poll_interval = 0;
+  if (is_bound && !is_holding) {
+    poll_interval = detect_polls(binding, reading);
+  } else {
+    binding.polls = {};
+  }
+  binding.last_time = reading.time;
+  binding.last_number = find_number(reading.value);
+  // After take_poll_outages, the entry is no longer in polled_sensors_.
+  if (poll_interval > 0) polled_sensors_.insert(reading.sensor);
+  if (is_bound && poll_interval == binding.entry.poll_interval()) return;
   binding.entry.set_sensor(reading.sensor);
   binding.entry.set_source(source);
   binding.entry.set_time(reading.time);
+  binding.entry.set_poll_interval(poll_interval);
+  if (poll_interval == 0) polled_sensors_.erase(reading.sensor);
   unstored_sensors_.insert(reading.sensor);
   unsent_sensors_.insert(reading.sensor);
+}
+
+Duration GateSources::detect_polls(Binding& binding,
+                                   const Reading& reading) const {
+  const Duration known_interval = binding.entry.poll_interval();
+  const Duration interval = reading.time - binding.last_time;
+  if (interval == 0) return known_interval;
+  const Model& model = *context_.model.model;
+  const std::optional<double> number = find_number(reading.value);
+  // The other repeated values are events.
+  const bool is_repeat =
+      number && number == binding.last_number &&
+      (model.is_state_sensor(reading.sensor) ||
+       model.is_counter_sensor(reading.sensor) ||
+       (model.is_silence_significant(reading.sensor) && *number == 0));
+  const bool is_polled = binding.polls.record_reading(interval, is_repeat);
+  // Each change rewrites a page, so jitter must cause none.
+  const bool has_changed =
+      interval > 2 * known_interval || 2 * interval < known_interval;
+  return is_polled && has_changed ? interval : known_interval;
+}
+
+bool GateSources::is_poll_overdue(const Binding& binding,
+                                  Time closed_time) const {
+  return binding.last_time +
+             compute_poll_timeout(binding.entry.poll_interval(),
+                                  get_max_hold(context_.get_settings(),
+                                               binding.entry.source())) <
+         closed_time;
+}
+
+ReadingSet GateSources::take_poll_outages(Time closed_time, Time outage_time,
+                                          const ReplicaStore& replicas) {
+  std::set<SensorIndex> overdue_sensors;
+  std::map<std::string, Time> watermarks;
+  for (const SensorIndex sensor : polled_sensors_) {
+    const Binding& binding = bindings_.at(sensor);
+    if (!is_poll_overdue(binding, closed_time) ||
+        get_primary(view_.configuration, context_.model.get_sensor_lp(
+                                             sensor)) != context_.get_index()) {
+      continue;
+    }
+    overdue_sensors.insert(sensor);
+    watermarks[binding.entry.source()] = kMinTime;
+  }
+  ReadingSet outages;
+  if (overdue_sensors.empty()) return outages;
+  for (Reading outage :
+       create_outage_readings(watermarks, kMinTime, replicas)) {
+    if (!overdue_sensors.contains(outage.sensor)) continue;
+    // An earlier primary may have stored the last reading.
+    Binding& binding = bindings_.at(outage.sensor);
+    binding.last_time = std::max(binding.last_time, outage.time - 1);
+    if (!is_poll_overdue(binding, closed_time)) {
+      overdue_sensors.erase(outage.sensor);
+      continue;
+    }
+    outage.time = outage_time;
+    outages.insert(outage);
+  }
+  for (const SensorIndex sensor : overdue_sensors)
+    polled_sensors_.erase(sensor);
+  return outages;
 }
 
 void GateSources::flush_changes() {
@@ -92,8 +176,11 @@ void GateSources::tick() {
   if (const std::uint64_t epoch = view_.configuration.epoch();
       std::exchange(sent_epoch_, epoch) != epoch) {
     std::set<SensorIndex> sensors;
-    for (const auto& [sensor, binding] : bindings_)
+    for (const auto& [sensor, binding] : bindings_) {
       sensors.insert(sensors.end(), sensor);
+      // The recovery may have discarded an outage.
+      if (binding.entry.poll_interval() > 0) polled_sensors_.insert(sensor);
+    }
     send_bindings(sensors, Lane::kBulk);
   }
 }
@@ -222,6 +309,11 @@ bool GateSources::merge_entry(const pb::GateBindings::Entry& entry) {
   if (entry.time() <= binding.last_time) return false;
   binding.entry = entry;
   binding.last_time = entry.time();
+  if (entry.poll_interval() > 0) {
+    polled_sensors_.insert(entry.sensor());
+  } else {
+    polled_sensors_.erase(entry.sensor());
+  }
   return true;
 }
 

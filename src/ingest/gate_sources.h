@@ -10,6 +10,7 @@
 #include "cluster/cluster_view.h"
 #include "cluster/node_context.h"
 #include "ingest/ingest.pb.h"
+#include "ingest/poll_detector.h"
 #include "kernel/reading.h"
 #include "replication/replica_store.h"
 
@@ -24,7 +25,8 @@ class GateSources {
 
   // On the primary, for each reading and resend that it stores. `source` is
   // empty for an anonymous writer.
-  void record_reading(const std::string& source, const Reading& reading);
+  void record_reading(const std::string& source, const Reading& reading,
+                      bool is_holding);
 
   // Returns null if the source of the last reading of `sensor` is unknown.
   const std::string* find_source(SensorIndex sensor) const {
@@ -63,11 +65,20 @@ class GateSources {
       const std::map<std::string, Time>& lost_watermarks, Time closed_time,
       const ReplicaStore& replicas) const;
 
+  // Returns an outage reading at `outage_time` for each polled sensor that has
+  // this node as its primary and whose next poll is overdue at `closed_time`.
+  // It returns that sensor again only after another reading or epoch.
+  ReadingSet take_poll_outages(Time closed_time, Time outage_time,
+                               const ReplicaStore& replicas);
+
  private:
   struct Binding {
     pb::GateBindings::Entry entry;
     // Of the newest reading that this node knows.
     Time last_time = kMinTime;
+    // The value of that reading, if this node has stored it and it is a number.
+    std::optional<double> last_number;
+    PollDetector polls;
     // The key in pages_, once it has been stored.
     std::optional<std::uint64_t> page_number;
   };
@@ -76,6 +87,10 @@ class GateSources {
   std::map<LpIndex, std::map<SensorIndex, Reading>> list_lost_sensors(
       const std::map<std::string, Time>& lost_watermarks,
       const ReplicaStore& replicas) const;
+  // Returns the poll_interval that `binding` has after `reading`, which is from
+  // its source.
+  Duration detect_polls(Binding& binding, const Reading& reading) const;
+  bool is_poll_overdue(const Binding& binding, Time closed_time) const;
   // Returns whether `entry` replaced an older one.
   bool merge_entry(const pb::GateBindings::Entry& entry);
   void send_bindings(const std::set<SensorIndex>& sensors, Lane lane) const;
@@ -90,6 +105,8 @@ class GateSources {
   std::map<std::uint64_t, std::vector<SensorIndex>> pages_;
   // Those that an earlier format has stored, each under its own key.
   std::set<SensorIndex> unpaged_sensors_;
+  // Those with a poll_interval whose outage has not been logged.
+  std::set<SensorIndex> polled_sensors_;
   std::set<SensorIndex> unstored_sensors_;
   std::set<SensorIndex> unsent_sensors_;
   Time next_flush_time_ = 0;

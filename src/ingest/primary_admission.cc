@@ -63,6 +63,7 @@ void PrimaryAdmission::admit_readings(const pb::AdmitRequest& message,
                                      message.resends_quality_changes(),
                                      message.is_ordered_by_arrival()},
                   .source = message.source(),
+                  .is_holding = message.is_holding(),
                   .source_version = message.source_version()};
   if (message.has_watermark()) request.watermark = message.watermark();
   if (message.has_part()) request.part = message.part();
@@ -394,6 +395,22 @@ void PrimaryAdmission::log_outages(const pb::Directive::Wave& wave) {
   if (!admitted.empty()) store_readings(admitted);
 }
 
+void PrimaryAdmission::log_poll_outages() {
+  constexpr Duration kPollCheckInterval = 500 * kMillisecond;
+  const Time now = context_.get_running_time();
+  if (now < next_poll_check_time_ || has_ended_ || !writer_.get_status().ok() ||
+      get_frozen_time() >= time_limit_ || !is_activated_) {
+    return;
+  }
+  next_poll_check_time_ = now + kPollCheckInterval;
+  ReadingSet admitted;
+  for (const Reading& outage : gate_sources_.take_poll_outages(
+           closed_time_, get_frozen_time() + 1, replicas_)) {
+    if (has_sensor(outage)) admitted.insert(outage);
+  }
+  if (!admitted.empty()) store_readings(admitted);
+}
+
 const Segment& PrimaryAdmission::get_tail(SensorIndex sensor) const {
   return replicas_.find_replica(context_.model.get_sensor_lp(sensor))->tail;
 }
@@ -410,7 +427,7 @@ void PrimaryAdmission::store_source_readings(const Request& request,
   for (const Reading& reading : readings) {
     if (!context_.model.model->is_outage_logged(reading.sensor)) continue;
     outage_planner_.record_reading(reading);
-    gate_sources_.record_reading(request.source, reading);
+    gate_sources_.record_reading(request.source, reading, request.is_holding);
   }
   gate_sources_.flush_changes();
   store_readings(readings);
@@ -498,7 +515,8 @@ bool PrimaryAdmission::store_resends(Request& request) {
         admission == Admission::kDuplicate &&
         is_current_after(request, *time)) {
       outage_planner_.record_reading(*history.last);
-      gate_sources_.record_reading(request.source, *history.last);
+      gate_sources_.record_reading(request.source, *history.last,
+                                   request.is_holding);
     }
     if (!resend_planner_.is_resendable(reading, admission, history) ||
         (request.resend_options.can_only_end_outage(admission) &&
@@ -565,6 +583,7 @@ void PrimaryAdmission::tick() {
   fail_requests(now - kRequestTimeout);
   decide_deferred_readings();
   decide_early_readings();
+  log_poll_outages();
   schedule_admission();
 }
 

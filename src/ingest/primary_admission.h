@@ -89,6 +89,7 @@ class PrimaryAdmission {
     std::vector<Reading> readings;
     ResendOptions resend_options;
     std::string source;
+    bool is_holding = false;
     std::optional<Time> watermark;
     // Set until the watermark is published without an undecided reading.
     std::optional<pb::BatchPart> part;
@@ -118,6 +119,8 @@ class PrimaryAdmission {
   };
 
   void log_outages(const pb::Directive::Wave& wave);
+  // For the writers without a hold that have stopped polling.
+  void log_poll_outages();
   void close_time(Time time);
   const Segment& get_tail(SensorIndex sensor) const;
   void store_readings(const ReadingSet& readings);
@@ -209,6 +212,8 @@ class PrimaryAdmission {
   Time closed_time_ = kMinTime;
   Time time_limit_ = kMaxTime;
   Time commit_time_ = kMinTime;
+  // A running time.
+  Time next_poll_check_time_ = kMinTime;
   RequestId last_request_id_ = 0;
   std::map<RequestId, Request> requests_;
   Lifetime lifetime_;

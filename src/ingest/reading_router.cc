@@ -56,6 +56,7 @@ void ReadingRouter::submit_readings(IngestBatch batch, RetrySchedule retries,
         arrival);
     submission->hold.set_decided_time(
         find_decided_time(*submission).value_or(kMinTime));
+    submission->hold.set_token_id(submitted.token_id);
     if (const auto& areas = submitted.areas)
       submission->hold.mutable_areas()->mutable_names()->Add(areas->begin(),
                                                              areas->end());

@@ -96,8 +96,10 @@ void SeriesClaimStore::merge_claim(pb::SeriesClaim& claim,
           ? claim.is_confirmed() && !stored.is_confirmed()
           : replaces_scope;
   if (!is_replacement) {
-    claim = stored;
-    return;
+    const bool is_extended = adds_context(claim, stored);
+    const pb::SeriesClaim received = std::exchange(claim, stored);
+    if (!is_extended) return;
+    *claim.mutable_context() = received.context();
   }
   digest_ += hash_claim(claim) - hash_claim(stored);
   stored = claim;

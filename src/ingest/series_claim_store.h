@@ -20,6 +20,13 @@ inline constexpr std::size_t kMaxClaimTagBytes = 1024;
 // The key of a single claim, which the next store_claims moves into a page.
 std::string get_claim_key(const std::string& sensor);
 
+// Whether `claim` is of the series of `stored`, and only it has a context.
+inline bool adds_context(const pb::SeriesClaim& claim,
+                         const pb::SeriesClaim& stored) {
+  return stored.context().empty() && !claim.context().empty() &&
+         stored.tag() == claim.tag();
+}
+
 // One control node's claims. They are in memory, and on disk in pages.
 class SeriesClaimStore {
  public:

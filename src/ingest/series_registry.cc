@@ -135,10 +135,10 @@ void SeriesRegistry::claim_series(const pb::SeriesClaims& claims,
 const pb::SeriesClaim* SeriesRegistry::find_local_owner(
     const pb::SeriesClaim& claim) const {
   const pb::SeriesClaim* const stored = store_.find_claim(claim.sensor());
-  const bool is_owner = stored != nullptr && stored->is_confirmed() &&
-                        stored->source() == claim.source() &&
-                        stored->scope() == claim.scope() &&
-                        stored->tag() == claim.tag();
+  const bool is_owner =
+      stored != nullptr && stored->is_confirmed() &&
+      stored->source() == claim.source() && stored->scope() == claim.scope() &&
+      stored->tag() == claim.tag() && !adds_context(claim, *stored);
   return is_owner ? stored : nullptr;
 }
 

@@ -106,7 +106,11 @@ absl::Status NodeIncarnation::start(DiskStorage::EarlierLayout earlier_layout) {
                            get_program_model_version()},
           .on_service_created =
               [this](TwinService& service) { attach_service(service); },
-          .on_declared_lost = [this] { is_declared_lost_ = true; }},
+          .on_declared_lost = [this] { is_declared_lost_ = true; },
+          .is_token_revoked =
+              [this](const std::string& id) {
+                return tokens_ != nullptr && tokens_->has_revoked_prefix(id);
+              }},
       clock_, *network_, *storage_);
   network_->set_handler(*twin_);
   try {

@@ -9,6 +9,7 @@ namespace twinwarp {
 namespace {
 
 constexpr Duration kConfirmationDuration = 500 * kMillisecond;
+constexpr Duration kLargeStepConfirmationDuration = 100 * kMillisecond;
 
 }  // namespace
 
@@ -19,12 +20,14 @@ Duration ClockStepDetector::Sample::get_delay() const {
 void ClockStepDetector::suspect_step(Time timestamp, Time watermark,
                                      Time running_time) {
   if (min_stepped_delay_) return;
-  min_stepped_delay_ =
-      std::midpoint(Sample{watermark, running_time}.get_delay(),
-                    Sample{timestamp, running_time}.get_delay());
+  const Duration former_delay = Sample{watermark, running_time}.get_delay();
+  const Duration delay = Sample{timestamp, running_time}.get_delay();
+  min_stepped_delay_ = std::midpoint(former_delay, delay);
+  step_size_ = delay - former_delay;
 }
 
 bool ClockStepDetector::record_timestamp(Time timestamp, bool may_be_copy,
+
                                          Time running_time) {
   const Sample sample{timestamp, running_time};
   if (!min_stepped_delay_ || sample.get_delay() < *min_stepped_delay_) {
@@ -39,7 +42,9 @@ bool ClockStepDetector::record_timestamp(Time timestamp, bool may_be_copy,
     reference_ = sample;
   }
   return timestamp > reference_->timestamp &&
-         running_time - reference_->running_time >= kConfirmationDuration;
+         running_time - reference_->running_time >=
+             (step_size_ > kLargeClockStep ? kLargeStepConfirmationDuration
+                                           : kConfirmationDuration);
 }
 
 }  // namespace twinwarp

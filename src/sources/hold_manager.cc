@@ -4,11 +4,12 @@
 
 #include <algorithm>
 #include <cstdlib>
-#include <map>
+#include <optional>
 #include <utility>
 #include <vector>
 
 #include "sources/hold_owners.h"
+#include "sources/poller_table.h"
 
 namespace twinwarp {
 namespace {
@@ -80,8 +81,10 @@ void HoldManager::start_epoch() {
       {state.sources().begin(), state.sources().end()},
       {state.lost_sources().begin(), state.lost_sources().end()},
       proposer_.get_commit_time(), context_.get_running_time());
-  for (const pb::SourceClose& close : state.source_closes())
-    sources_.record_loss(close.loss(), proposer_.get_commit_time());
+  for (const pb::SourceClose& close : state.source_closes()) {
+    if (close.has_loss())
+      sources_.record_loss(close.loss(), proposer_.get_commit_time());
+  }
   if (!proposer_.get_value().has_lowest_watermark()) return;
   for (const std::string& source : state.sources()) {
     sources_.record_durable_watermark(source,
@@ -98,10 +101,11 @@ void HoldManager::hold_sources(const pb::HoldRequest& request, Time commit_time,
   const Time now = context_.get_running_time();
   std::vector<std::string> added_sources;
   bool has_future_watermark = false;
-  std::map<std::string, pb::AreaSet> new_owners;
+  std::vector<pb::HoldRequest::Entry> new_owners;
   for (pb::HoldRequest::Entry entry : request.entries()) {
     const std::string& source = entry.source();
-    if (!may_change_hold(proposer_.get_state(), source, entry.areas())) {
+    if (!may_change_hold(proposer_.get_state(), source, entry.areas(),
+                         context_.is_token_revoked)) {
       *result.add_forbidden_entries() = entry;
       continue;
     }
@@ -127,9 +131,8 @@ void HoldManager::hold_sources(const pb::HoldRequest& request, Time commit_time,
       result.add_deferred_sources(source);
       continue;
     }
-    if (entry.has_areas() &&
-        find_hold_owner(proposer_.get_state(), source) == nullptr)
-      new_owners.emplace(source, entry.areas());
+    if (entry.has_areas() && !has_owner_token(proposer_.get_state(), entry))
+      new_owners.push_back(entry);
     if (is_holder) {
       // The hold must not expire before the request's report arrives.
       SourceReport report{.wait_duration = kUndecidedWaitDuration,
@@ -174,8 +177,12 @@ void HoldManager::hold_sources(const pb::HoldRequest& request, Time commit_time,
         for (const std::string& source : added_sources) {
           insert_source(source, state);
         }
-        for (const auto& [source, areas] : new_owners)
-          add_hold_owner(source, areas, state);
+        for (const pb::HoldRequest::Entry& entry : new_owners) {
+          // Two successors of a revoked token may share a request.
+          if (may_change_hold(state, entry.source(), entry.areas(),
+                              context_.is_token_revoked))
+            add_hold_owner(entry, context_.is_token_revoked, state);
+        }
       },
       std::move(done));
 }
@@ -244,6 +251,7 @@ void HoldManager::apply_pending_closes() {
   if (pending_closes_.empty() || now < next_close_time_) return;
   std::vector<std::string> removed_sources;
   std::vector<pb::SourceClose> records;
+  std::vector<pb::Poller> pollers;
   const std::uint64_t source_version = proposer_.get_state().source_version();
   for (const auto& [request, done] : pending_closes_) {
     const std::string& source = request.source();
@@ -259,6 +267,8 @@ void HoldManager::apply_pending_closes() {
     const Time watermark = sources_.get_watermark(source);
     const bool is_behind =
         watermark != kMinTime && watermark < record.time() - kCurrentSourceLag;
+    const Duration hold_duration =
+        is_behind ? kMaxTime : sources_.get_hold_duration(source, now);
     const bool is_removed = sources_.close_source(source, source_version, now);
     if (is_removed) removed_sources.push_back(source);
     pb::SourceLoss& loss = *record.mutable_loss();
@@ -270,7 +280,15 @@ void HoldManager::apply_pending_closes() {
     const Time commit_time = proposer_.get_commit_time();
     loss.set_watermark(
         std::max(is_behind ? watermark : record.time(), commit_time));
-    sources_.record_loss(loss, commit_time);
+    const std::optional<pb::Poller> poller =
+        create_poller(proposer_.get_state(), loss, hold_duration,
+                      get_max_hold(context_.get_settings(), source));
+    if (poller) pollers.push_back(*poller);
+    if (poller && poller->has_deadline()) {
+      record.clear_loss();
+    } else {
+      sources_.record_loss(loss, commit_time);
+    }
   }
   auto finish_closes = [closes = std::exchange(pending_closes_, {})] {
     for (const auto& [request, done] : closes) done();
@@ -284,8 +302,30 @@ void HoldManager::apply_pending_closes() {
           erase_source(source, state);
         }
         state.mutable_source_closes()->Add(records.begin(), records.end());
+        for (const pb::SourceClose& record : records)
+          erase_poller(record.source(), state);
+        for (const pb::Poller& poller : pollers) record_poller(poller, state);
       },
       std::move(finish_closes));
+}
+
+void HoldManager::close_overdue_pollers() {
+  const Time now = clock_.get_bounded_time();
+  if (!has_overdue_poller(proposer_.get_state(), now)) return;
+  const Time commit_time = proposer_.get_commit_time();
+  write_sources(
+      [&](pb::ControlState& state) {
+        for (pb::SourceLoss& loss : take_overdue_closes(now, state)) {
+          if (sources_.get_watermark(loss.source()) != kMinTime) continue;
+          loss.set_watermark(std::max(now, commit_time));
+          sources_.record_loss(loss, commit_time);
+          pb::SourceClose& record = *state.add_source_closes();
+          record.set_source(loss.source());
+          record.set_time(now);
+          *record.mutable_loss() = std::move(loss);
+        }
+      },
+      [] {});
 }
 
 void HoldManager::store_lags() {
@@ -315,6 +355,7 @@ void HoldManager::supervise_sources(bool is_commit_stalled) {
       std::min(sources_.find_lowest_watermark(), clock_.get_bounded_time()));
   announcements_.erase_expired_entries();
   apply_pending_closes();
+  close_overdue_pollers();
   store_lags();
   if (const auto stepped = clock_.get_stepped_time();
       stepped && sources_.confirms_clock_step(*stepped)) {

@@ -75,6 +75,8 @@ class HoldManager {
   void order_with_closes(const pb::HoldRequest::Entry& entry);
   bool is_closing(const std::string& source) const;
   void apply_pending_closes();
+  // Starts the outages of the pollers whose next poll is overdue.
+  void close_overdue_pollers();
   void store_lags();
   void write_sources(absl::FunctionRef<void(pb::ControlState&)> update_holders,
                      std::function<void()> done);

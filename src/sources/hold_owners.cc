@@ -16,6 +16,12 @@ int find_owner_index(const pb::ControlState& state, const std::string& source) {
       owners.begin());
 }
 
+bool is_owner_revoked(const pb::HoldOwner& owner,
+                      const RevocationCheck& is_revoked) {
+  return is_revoked && !owner.token_ids().empty() &&
+         std::ranges::all_of(owner.token_ids(), is_revoked);
+}
+
 }  // namespace
 
 const pb::HoldOwner* find_hold_owner(const pb::ControlState& state,
@@ -28,9 +34,13 @@ const pb::HoldOwner* find_hold_owner(const pb::ControlState& state,
 }
 
 bool may_change_hold(const pb::ControlState& state, const std::string& source,
-                     const pb::AreaSet& areas) {
+                     const pb::AreaSet& areas,
+                     const RevocationCheck& is_revoked) {
   const pb::HoldOwner* const owner = find_hold_owner(state, source);
-  if (owner == nullptr || areas.names().empty()) return true;
+  if (owner == nullptr || areas.names().empty() ||
+      is_owner_revoked(*owner, is_revoked)) {
+    return true;
+  }
   const auto& owned = owner->areas().names();
   return !owned.empty() &&
          std::includes(areas.names().begin(), areas.names().end(),
@@ -41,21 +51,34 @@ absl::Status create_hold_owner_error(const std::string& source) {
   return absl::PermissionDeniedError(fmt::format(
       "the hold of source \"{}\" was started by a token with areas that this "
       "token lacks; give each connector its own source name, or, if this "
-      "token replaces that one, end the hold with DELETE /v1/sources/NAME "
-      "and an admin token",
+      "token replaces that one, revoke that one",
       source));
 }
 
-void add_hold_owner(const std::string& source, const pb::AreaSet& areas,
+bool has_owner_token(const pb::ControlState& state,
+                     const pb::HoldRequest::Entry& entry) {
+  const pb::HoldOwner* const owner = find_hold_owner(state, entry.source());
+  return owner != nullptr &&
+         std::ranges::count(owner->token_ids(), entry.token_id()) > 0;
+}
+
+void add_hold_owner(const pb::HoldRequest::Entry& entry,
+                    const RevocationCheck& is_revoked,
                     pb::ControlState& state) {
-  if (find_hold_owner(state, source) != nullptr) return;
-  const int index = find_owner_index(state, source);
+  const int index = find_owner_index(state, entry.source());
   auto& owners = *state.mutable_hold_owners();
-  pb::HoldOwner& owner = *owners.Add();
-  owner.set_source(source);
-  *owner.mutable_areas() = areas;
-  std::rotate(owners.pointer_begin() + index, owners.pointer_end() - 1,
-              owners.pointer_end());
+  const bool is_new = find_hold_owner(state, entry.source()) == nullptr;
+  if (is_new) {
+    owners.Add()->set_source(entry.source());
+    std::rotate(owners.pointer_begin() + index, owners.pointer_end() - 1,
+                owners.pointer_end());
+  }
+  pb::HoldOwner& owner = owners[index];
+  if (is_new || is_owner_revoked(owner, is_revoked)) {
+    *owner.mutable_areas() = entry.areas();
+    owner.clear_token_ids();
+  }
+  if (!has_owner_token(state, entry)) owner.add_token_ids(entry.token_id());
 }
 
 void erase_owners_of_ended_holds(pb::ControlState& state) {

@@ -63,6 +63,7 @@ void HoldRegistrar::register_source(const pb::HoldRequest::Entry& entry,
   const auto renewal = renewals_.find(source);
   const bool are_areas_accepted =
       renewal != renewals_.end() &&
+      renewal->second.token_id == entry.token_id() &&
       has_same_areas(renewal->second.areas, entry.areas());
   // Such a watermark still advances a holder that lags.
   if (is_behind && (entry.areas().names().empty() || are_areas_accepted))
@@ -78,7 +79,7 @@ void HoldRegistrar::register_source(const pb::HoldRequest::Entry& entry,
       std::make_shared<Callback<std::uint64_t>>(std::move(done));
   const auto handle_reply = [this, source, pending, is_behind,
                              version = get_source_version(),
-                             areas = entry.areas(),
+                             areas = entry.areas(), token_id = entry.token_id(),
                              decided_time = entry.decided_time(),
                              request_time = context_.get_running_time(),
                              suspended_duration = get_suspended_duration()](
@@ -119,6 +120,7 @@ void HoldRegistrar::register_source(const pb::HoldRequest::Entry& entry,
       renewals_[source].suspended_duration = suspended_duration;
       renewals_[source].request_time = request_time;
       renewals_[source].areas = areas;
+      renewals_[source].token_id = token_id;
       record_renewal(source);
     }
     done(reply->source_version());

@@ -79,6 +79,7 @@ class HoldRegistrar {
     Time request_time = kInfinitePast;
     // Those of that entry.
     pb::AreaSet areas;
+    std::string token_id;
   };
 
   void record_renewal(const std::string& source);

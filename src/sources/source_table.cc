@@ -13,6 +13,9 @@ namespace {
 constexpr Duration kNonHolderLifetime = 10 * kMinute;
 // A reading that is older at its report was not current when it was sent.
 constexpr Duration kMinBacklogAge = kCurrentSourceLag + kRequestTimeout;
+// After a kLargeClockStep, a hold ends at this lag, so that the commit lag
+// stays below kCurrentSourceLag.
+constexpr Duration kMaxSteppedLag = kCurrentSourceLag - 300 * kMillisecond;
 
 pb::SourceStatus create_source_status(const std::string& name, Time watermark,
                                       bool is_holding, const char* state) {
@@ -42,7 +45,8 @@ void SourceTable::reset_sources(const std::vector<std::string>& holders,
                                            : erase_holder(holder);
   }
   for (const std::string& name : names) {
-    add_holder(name, commit_time, running_time);
+    if (add_holder(name, commit_time, running_time))
+      holders_.at(name).start_time = kMinTime;
   }
   for (auto& entry : holders_) {
     set_limit(entry, std::max(entry.second.limit, commit_time));
@@ -74,7 +78,8 @@ void SourceTable::restore_hold(const std::string& source,
       known != holders_.end() && known->second.version != stored.version) {
     erase_holder(known);
   }
-  add_holder(source, commit_time, running_time, stored.version);
+  if (add_holder(source, commit_time, running_time, stored.version))
+    holders_.at(source).start_time = kMinTime;
   auto& entry = *holders_.find(source);
   if (stored.future_watermark != 0 &&
       stored.future_watermark > entry.second.watermark) {
@@ -156,6 +161,7 @@ bool SourceTable::add_holder(const std::string& source, Time commit_time,
   holder_index_.emplace(source, entry);
   entry->second.limit_entry = limits_.emplace(kMinTime, entry->first).first;
   entry->second.version = source_version;
+  entry->second.start_time = running_time;
   set_watermark(*entry, commit_time);
   entry->second.lease = HoldLease(running_time);
   erase_lost_source(source);
@@ -376,9 +382,16 @@ void SourceTable::detect_clock_step(Holder& holder, const SourceReport& report,
   if (!holder.clock_steps.record_timestamp(time, may_be_copy, running_time))
     return;
   // A step is harmless while the watermark is close to wall-clock.
+  // After a step of over kCurrentSourceLag, the source cannot become current,
+  // whoever has caused its earlier lag.
+  const Duration step_size = holder.clock_steps.get_step_size();
+  const Duration lag = step_size > kCurrentSourceLag
+                           ? holder.lease.get_lag()
+                           : holder.lease.get_own_lag();
+  const bool is_too_far_behind =
+      lag > (step_size > kLargeClockStep ? kMaxSteppedLag : kCurrentSourceLag);
   holder.has_clock_stepped |= holder.lease.get_lag() < -kCurrentSourceLag ||
-                              (holder.lease.get_own_lag() > kCurrentSourceLag &&
-                               report.is_unregistered);
+                              (is_too_far_behind && report.is_unregistered);
   if (time > holder.watermark && !report.is_unregistered)
     holder.clock_steps = {};
 }

@@ -89,6 +89,14 @@ class SourceTable {
   // that of the register before the close.
   bool close_source(const std::string& source, std::uint64_t source_version,
                     Time running_time);
+  // kMaxTime unless this table has started the hold of `source`.
+  Duration get_hold_duration(const std::string& source,
+                             Time running_time) const {
+    const auto holder = holders_.find(source);
+    return holder == holders_.end() || holder->second.start_time == kMinTime
+               ? kMaxTime
+               : running_time - holder->second.start_time;
+  }
   // Whether the request arrived before its source was closed, or repeats one
   // that did. `epoch` is the current one.
   bool precedes_close(const pb::HoldRequest::Entry& request,
@@ -154,6 +162,8 @@ class SourceTable {
   struct Holder {
     // The source_version at the start of the hold.
     std::uint64_t version = 0;
+    // The running time then; kMinTime if another coordinator has started it.
+    Time start_time = kMinTime;
     Time watermark = kMinTime;
     // The maximum of `watermark` and the durable watermarks.
     Time limit = kMinTime;

@@ -185,7 +185,7 @@ class TwinNode::Implementation {
         options_.block_source_bytes, options_.has_unbounded_optimism, genesis_,
         models_.get_newest_model(), clock_, network_, storage_, messenger_,
         tasks_, backoff_, versions_, models_, options_.configured_zones,
-        options_.core_count});
+        options_.core_count, options_.is_token_revoked});
     if (genesis_.node_count() == 1) versions_.upgrade_format();
     messenger_.set_cluster_id(genesis_.cluster_id());
     network_.get_disk_owners().set_local_disk(genesis_.cluster_id(), disk_id_);

@@ -44,6 +44,8 @@ struct TwinNodeOptions {
   // This disk was declared lost. The owner must destroy the node after the
   // call, set the disk's data aside and start again with an empty disk.
   std::function<void()> on_declared_lost;
+  // See RevocationCheck.
+  std::function<bool(const std::string&)> is_token_revoked = {};
 };
 
 // All protocol state of one node. Deterministic: it has no threads and reaches

@@ -136,6 +136,13 @@ SharedToken TokenTable::find_token(const std::string& sha256) const {
   return entry == valid_tokens_.end() ? nullptr : entry->second;
 }
 
+bool TokenTable::has_revoked_prefix(const std::string& prefix) const {
+  const auto row = revoked_tokens_.lower_bound(prefix);
+  const auto hash = file_.revoked_hashes.lower_bound(prefix);
+  return (row != revoked_tokens_.end() && row->first.starts_with(prefix)) ||
+         (hash != file_.revoked_hashes.end() && hash->starts_with(prefix));
+}
+
 std::vector<Token> TokenTable::list_tokens() const {
   std::vector<Token> tokens;
   for (const auto& [sha256, token] : valid_tokens_) tokens.push_back(*token);

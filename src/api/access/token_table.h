@@ -51,6 +51,8 @@ class TokenTable {
     return revoked_tokens_.contains(sha256) ||
            file_.revoked_hashes.contains(sha256);
   }
+  // Whether the SHA-256 of a revoked token starts with `prefix`.
+  bool has_revoked_prefix(const std::string& prefix) const;
   // Sorted by name. Concurrent commands may give two tokens one name.
   std::vector<Token> list_tokens() const;
   // Includes the revoked ones that the voters' table has.

@@ -171,6 +171,7 @@ struct ReadingAdmission::Submission {
     batch.check_awaited = request.check_awaited;
     batch.arrival = arrival;
     batch.areas = request.areas;
+    batch.token_id = request.token_id;
     batch.readings.reserve(slice.size());
     for (const std::uint32_t position : slice)
       batch.readings.push_back(request.readings[position]);
@@ -261,7 +262,11 @@ void add_named_reading(const plant::PlantDefinition& plant,
 void apply_area_limit(const SharedToken& token,
                       const plant::PlantDefinition& plant,
                       IngestRequest& request) {
-  if (token) request.areas = token->areas;
+  constexpr std::size_t kTokenIdSize = 16;
+  if (token) {
+    request.areas = token->areas;
+    request.token_id = token->sha256.substr(0, kTokenIdSize);
+  }
   if (!has_area_limit(token)) return;
   std::size_t kept_count = 0;
   for (std::size_t position = 0; position < request.readings.size();
@@ -326,9 +331,14 @@ void ReadingAdmission::submit_request(IngestRequest request,
     if (!now.ok()) return done(now.status());
     DisorderedRequest disordered{*request.max_disorder, request.readings,
                                  request.heartbeat_time};
+    const Time arrival_time = service_.get_earliest_arrival_time() - age;
     if (request.readings.empty() && request.refusals.empty()) {
-      disordered.arrival_time = service_.get_earliest_arrival_time() - age;
+      disordered.arrival_time = arrival_time;
       disordered.estimated_arrival_time = submission->arrival.time;
+      disordered.send_time = silences_.record_heartbeat(
+          request.source, arrival_time, *request.max_disorder);
+    } else {
+      silences_.record_readings(request.source, arrival_time);
     }
     submission->derived_watermark =
         derive_watermark(disordered, *now, service_.get_genesis());

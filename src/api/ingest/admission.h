@@ -10,6 +10,7 @@
 
 #include "api/ingest/reading_slices.h"
 #include "api/ingest/refusal_log.h"
+#include "api/ingest/silence_table.h"
 #include "api/metrics.h"
 #include "api/worker_pool.h"
 #include "base/clock.h"
@@ -57,6 +58,7 @@ struct IngestRequest {
   // As in IngestBatch.
   RequestCheck check_awaited;
   std::optional<std::set<std::string>> areas = std::nullopt;
+  std::string token_id = {};
 
   std::vector<Reading> readings;
   // The index of each entry of `readings`.
@@ -89,7 +91,7 @@ void add_named_reading(const plant::PlantDefinition& plant,
                        std::uint32_t sequence);
 
 // Replaces the readings that `token` may not write by refusals, and sets
-// IngestRequest::areas. Thread-safe.
+// IngestRequest::areas and token_id. Thread-safe.
 void apply_area_limit(const SharedToken& token,
                       const plant::PlantDefinition& plant,
                       IngestRequest& request);
@@ -167,6 +169,7 @@ class ReadingAdmission {
   // common quota while they wait for the commit point.
   Quota urgent_readings_;
   RefusalLog refusal_log_;
+  SilenceTable silences_;
   std::uint64_t accepted_count_ = 0;
   std::uint64_t duplicate_count_ = 0;
   std::uint64_t unarchived_count_ = 0;

@@ -29,6 +29,11 @@ namespace {
 struct WriteEndpoint {
   explicit WriteEndpoint(const TagMap& map) : tag_map(map) {}
 
+  void log_context_warnings() {
+    for (const std::string& warning : context_monitor.take_warnings())
+      spdlog::warn("line protocol: {}", warning);
+  }
+
   const TagMap& tag_map;
   // Those that the cluster has confirmed.
   SeriesBindings bindings;
@@ -185,8 +190,7 @@ absl::StatusOr<ParsedWrite> parse_write_request(
        .is_same_series = is_same_influx_series});
   TWINWARP_ASSIGN_OR_RETURN(
       DecodedLines lines, decode_line_protocol(body, resolver, options.format));
-  for (const std::string& warning : endpoint.context_monitor.take_warnings())
-    spdlog::warn("line protocol: {}", warning);
+  endpoint.log_context_warnings();
   ParsedWrite parsed{.ignored = lines.batch.ignored,
                      .unconfirmed_bindings = bindings.list_own_bindings()};
   if (parsed.unconfirmed_bindings.empty())
@@ -317,8 +321,10 @@ void start_write(ApiContext& context,
         confirm_bindings(
             context.service, pending->unconfirmed_bindings,
             options.contested_bindings, endpoint->bindings,
+            {plant, endpoint->context_monitor},
             [=, &context](
                 const absl::StatusOr<std::vector<SeriesBinding>>& contested) {
+              endpoint->log_context_warnings();
               absl::Status status = contested.status();
               if (context.service.get_cluster_time().value_or(kMaxTime) >
                   deadline) {

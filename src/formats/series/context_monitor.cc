@@ -65,6 +65,12 @@ void ContextMonitor::record_context(const plant::PlantDefinition& plant,
   }
 }
 
+ContextFields ContextMonitor::get_first_fields(SensorIndex sensor) const {
+  const std::scoped_lock lock(mutex_);
+  const auto entry = first_fields_.find(sensor);
+  return entry == first_fields_.end() ? ContextFields() : entry->second;
+}
+
 std::vector<std::string> ContextMonitor::take_warnings() {
   const std::scoped_lock lock(mutex_);
   return std::exchange(warnings_, {});

@@ -28,6 +28,9 @@ class ContextMonitor {
   void record_context(const plant::PlantDefinition& plant, SensorIndex sensor,
                       const ContextFields& fields);
 
+  // Returns those of the first value of `sensor`.
+  ContextFields get_first_fields(SensorIndex sensor) const;
+
   // Returns the warnings since the last call.
   std::vector<std::string> take_warnings();
 

@@ -16,12 +16,6 @@ constexpr const char* kIgnoredKeysPrefix = " with ignore_fields=";
 // may have only the keys with a naming role, and no robot.
 constexpr std::string_view kCompleteKeysSuffix = " without context tags";
 
-bool is_context_tag(std::string_view key) {
-  constexpr auto kKeys = std::to_array<std::string_view>(
-      {"host", "shift", "batch", "order", "variant", "recipe"});
-  return contains_name(kKeys, canonicalize_name(key));
-}
-
 bool consume_complete_keys_suffix(std::string_view& tag) {
   if (!tag.ends_with(kCompleteKeysSuffix)) return false;
   tag.remove_suffix(kCompleteKeysSuffix.size());
@@ -85,6 +79,12 @@ std::string remove_tag_keys(std::string tag,
 }
 
 }  // namespace
+
+bool is_context_tag(std::string_view key) {
+  constexpr auto kKeys = std::to_array<std::string_view>(
+      {"host", "shift", "batch", "order", "variant", "recipe"});
+  return contains_name(kKeys, canonicalize_name(key));
+}
 
 std::string format_ignored_keys(std::vector<std::string> keys) {
   std::ranges::sort(keys);

@@ -12,6 +12,9 @@ namespace twinwarp {
 // Whether `key` is the conventional name of a tag, a device or a location.
 bool has_naming_role(std::string_view key);
 
+// Whether the tag `key` may change while the series stays the same.
+bool is_context_tag(std::string_view key);
+
 // Returns the SeriesResolver::Options::binding_suffix of a sender whose series
 // lack the tags `keys`.
 std::string format_ignored_keys(std::vector<std::string> keys);

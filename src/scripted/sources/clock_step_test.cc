@@ -48,6 +48,14 @@ TEST_F(ClockStepTest, AStepWithReadingsEndsTheHold) {
   EXPECT_EQ(read_source_state(), "wrong_clock");
 }
 
+TEST_F(ClockStepTest, ALargeStepEndsTheHoldBeforeTheLagBound) {
+  constexpr Duration kLatency = 1500 * kMillisecond;
+  send_batches(5 * kSecond, kLatency, /*has_readings=*/false);
+  ASSERT_EQ(read_source_state(), "current");
+  send_batches(400 * kMillisecond, kHour, /*has_readings=*/false);
+  EXPECT_EQ(read_source_state(), "wrong_clock");
+}
+
 TEST_F(ClockStepTest, AStepThatLeavesTheSourceCurrentKeepsTheHold) {
   constexpr Duration kStep = 1500 * kMillisecond;
   send_batches(5 * kSecond, kStep, /*has_readings=*/true);

@@ -20,6 +20,32 @@ class CloseOutageTest : public SourceFixture {
     get_cluster().run_for(kSecond);
   }
 
+  // Holds, sends one reading, closes the source, and lets `interval` pass.
+  void poll_gate(Duration interval) {
+    const Time time = get_cluster().get_time();
+    EXPECT_TRUE(write_batch(2, {.source = "gateway",
+                                .watermark = time - 1,
+                                .readings = {{time, kGateSensor}}})
+                    .ok());
+    EXPECT_TRUE(close_source().ok());
+    get_cluster().run_for(interval);
+  }
+
+  // Sends ten readings without a hold, whose values differ by `increase`.
+  void send_periodic_readings(double increase) {
+    for (int index = 0; index < 10; ++index) {
+      const Reading reading{get_cluster().get_time(), kFaultSensor, 0,
+                            Value::from_number(index * increase)};
+      EXPECT_TRUE(write_batch(2, {.readings = {reading}}).ok());
+      get_cluster().run_for(kSecond);
+    }
+  }
+
+  bool has_fault_outage() {
+    EXPECT_TRUE(wait_for_commit(2));
+    return is_outage_reading(list_readings(2, kFaultSensor).back());
+  }
+
   // Closes "other". Returns whether each reading of the gate is an outage.
   std::vector<bool> list_outage_flags() {
     EXPECT_TRUE(close_source("other").ok());
@@ -93,6 +119,58 @@ TEST_F(CloseOutageTest, ANewHoldEndsTheOutageWithAWatermarkBeforeIt) {
   EXPECT_THAT(write_batch(2, batch).value().resends, ::testing::IsEmpty());
   batch.watermark = time + 1;
   EXPECT_EQ(write_batch(2, batch).value().resends.size(), 1);
+}
+
+TEST_F(CloseOutageTest, APollerHasNoOutageFromItsSecondPollOn) {
+  start_cluster();
+  for (int count = 0; count < 3; ++count) poll_gate(15 * kSecond);
+  EXPECT_THAT(list_outage_flags(),
+              ElementsAre(kValue, kOutage, kValue, kValue));
+}
+
+TEST_F(CloseOutageTest, AnOverduePollIsAnOutageAlsoAfterAFailover) {
+  ScriptedCluster& cluster = start_cluster();
+  for (int count = 0; count < 2; ++count) poll_gate(3 * kSecond);
+  cluster.stop_nodes({0});
+  cluster.run_for(15 * kSecond);
+  EXPECT_THAT(list_outage_flags(),
+              ElementsAre(kValue, kOutage, kValue, kOutage));
+}
+
+TEST_F(CloseOutageTest, APollerThatKeepsItsHoldHasAnOutageOnlyAtItsClose) {
+  ScriptedCluster& cluster = start_cluster();
+  for (int count = 0; count < 2; ++count) poll_gate(kSecond);
+  for (int count = 0; count < 20; ++count) {
+    send_heartbeat();
+    cluster.run_for(kSecond);
+  }
+  EXPECT_EQ(list_readings(2, kGateSensor).size(), 3);
+  ASSERT_TRUE(close_source().ok());
+  EXPECT_THAT(list_outage_flags(),
+              ElementsAre(kValue, kOutage, kValue, kOutage));
+}
+
+TEST_F(CloseOutageTest, AWriterWithoutAHoldHasAnOutageOnlyIfItHasPolled) {
+  ScriptedCluster& cluster = start_cluster({.lps_per_node = 2});
+  send_periodic_readings(/*increase=*/1);
+  cluster.run_for(20 * kSecond);
+  EXPECT_FALSE(has_fault_outage());
+  send_periodic_readings(/*increase=*/0);
+  cluster.run_for(8 * kSecond);
+  EXPECT_FALSE(has_fault_outage());
+  cluster.run_for(6 * kSecond);
+  EXPECT_TRUE(has_fault_outage());
+}
+
+TEST_F(CloseOutageTest, ANewPrimaryContinuesTheTimeoutOfAPolledSensor) {
+  ScriptedCluster& cluster = start_cluster({.lps_per_node = 2});
+  for (int count = 0; count < 3; ++count)
+    send_periodic_readings(/*increase=*/0);
+  cluster.stop_nodes({0, 1});
+  cluster.run_for(6 * kSecond);
+  EXPECT_FALSE(has_fault_outage());
+  cluster.run_for(10 * kSecond);
+  EXPECT_TRUE(has_fault_outage());
 }
 
 }  // namespace

@@ -9,6 +9,7 @@ import pytest
 from ingest_support import INGEST_PLANT, export_readings, get_future_time
 from local_cluster import run_twinwarp, wait_until
 from mqtt_support import CLUSTER_OPTIONS, Broker, Peer, run_bridge
+from support.api_contract import ApiClient
 
 WARNING = 'has values with batch="B1" and with batch="B2"'
 TABLE = """time,batch,tag,value
@@ -44,6 +45,19 @@ def test_node_warns_once_of_a_tag(cluster):
     assert (
         b"\ntwinwarp_varying_tags 1\n" in cluster.send_request("GET", "/metrics").body
     )
+
+
+def test_node_warns_of_the_host_that_another_node_has_seen(start_cluster):
+    cluster = start_cluster(plant=INGEST_PLANT, node_count=5)
+    api = ApiClient(cluster)
+    for node in (1, 2):
+        line = f"weld,host=line-{node} fault=0 {get_future_time()}".encode()
+        wait_until(
+            lambda: api.send_request("POST", "/api/v2/write", line, node).status == 204
+        )
+
+    log = cluster.read_node_log(2).replace('\\"', '"')
+    assert 'with host="line-2" and with host="line-1"' in log
 
 
 def check_bridged_values(cluster, tmp_path, payloads, expected):

@@ -53,9 +53,7 @@ def test_a_heartbeat_counts_from_the_arrival_of_its_headers(start_cluster):
 
 
 @pytest.mark.parametrize("has_watermark", [False, True])
-def test_a_delayed_heartbeat_releases_later_readings_unless_it_has_a_watermark(
-    start_cluster, has_watermark
-):
+def test_a_delayed_heartbeat_releases_no_later_reading(start_cluster, has_watermark):
     cluster = start_cluster("--max-hold", "60s", node_count=1)
     sensors = cluster.get_json("/v1/sensors")["sensors"]
     sensor = next(x["name"] for x in sensors if x["kind"] == "analog")
@@ -67,7 +65,8 @@ def test_a_delayed_heartbeat_releases_later_readings_unless_it_has_a_watermark(
     # The network delays the whole heartbeat.
     wait_until(lambda: time.time_ns() > reading_time + 3 * SECOND)
     cluster.send_until_decided("POST", "/v1/readings", heartbeat)
-    cluster.wait_for_commit(reading_time - has_watermark)
+    # Commit would follow an advanced watermark within this time.
+    time.sleep(0.5)
 
     readings = [{"sensor": sensor, "time": reading_time, "value": 1}]
     batch = {**heartbeat, "readings": readings}
@@ -77,6 +76,5 @@ def test_a_delayed_heartbeat_releases_later_readings_unless_it_has_a_watermark(
     query = f"from={reading_time - 1}&to={reading_time + 1}"
     response = cluster.send_until_decided("GET", f"/v1/readings?{query}")
     assert response.status == 200
-    assert len(response.body.splitlines()) == has_watermark
-    assert [x["code"] for x in refusals] == ([] if has_watermark else ["too_late"])
-    assert all("delayed a heartbeat" in x["message"] for x in refusals)
+    assert len(response.body.splitlines()) == 1
+    assert refusals == []

@@ -62,6 +62,20 @@ def test_state_is_marked_and_its_repeat_ends_the_outage(api, is_late):
     assert send_state() > mark_time
 
 
+def test_writer_that_stops_polling_is_marked(api):
+    def send_polls():
+        start = time.time_ns() + SECOND
+        readings = [
+            create_reading("glue.counter", start + index * 10 * MILLISECOND, index // 5)
+            for index in range(10)
+        ]
+        return api.post_readings(readings).status == 200
+
+    wait_until(send_polls)
+    mark_time = parse_time(wait_for_mark(api, "glue.counter")["time"])
+    assert get_observed_share(api, "glue", mark_time) == 0
+
+
 def test_trend_lists_resent_bad_quality_after_a_resent_value(api):
     api.cluster.wait_for_commit(time.time_ns())
     late_time = api.cluster.get_commit_point()

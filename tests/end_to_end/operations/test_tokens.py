@@ -231,6 +231,30 @@ def test_hold_belongs_to_the_areas_of_its_token(start_cluster):
     assert close_source("ingest").status == 204
 
 
+def test_successor_continues_a_hold_once_its_tokens_are_revoked(start_cluster):
+    site = Site(start_cluster("--tls", "--max-hold=10m", plant=PLANT, node_count=1))
+    site.add_token("second", "ingest")
+    for area in ("body", "paint"):
+        site.add_token(area, "ingest", f"--area={area}")
+    admin = site.create_python_client("admin")
+
+    def send_watermark(token):
+        body = {"source": "gateway", "watermark": time.time_ns(), "readings": []}
+        return site.connect(token).send_until_decided("POST", "/v1/readings", body)
+
+    def is_holding():
+        assert send_watermark("ingest").status == 200
+        return any(source["holding"] for source in admin.get_status()["sources"])
+
+    wait_until(is_holding)
+    assert send_watermark("second").status == 200
+    admin.revoke_token("ingest")
+    assert send_watermark("paint").status == 403
+    admin.revoke_token("second")
+    assert send_watermark("paint").status == 200
+    assert send_watermark("body").status == 403
+
+
 def test_close_marks_only_the_areas_of_its_token(create_site):
     site = create_site(1)
     site.add_token("paint", "ingest", "--area=paint")

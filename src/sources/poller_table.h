@@ -1,0 +1,34 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/time.h"
+#include "consensus/register.pb.h"
+
+// A poller holds briefly and closes its source after each poll. From its second
+// poll on, a close starts an outage only if the next poll is overdue. See
+// journal/outage-sources.md.
+namespace twinwarp {
+
+// The silence after which a writer that polls at `interval` has stopped.
+inline Duration compute_poll_timeout(Duration interval, Duration max_hold) {
+  return 2 * interval + max_hold;
+}
+
+// Returns the entry for `close`, whose watermark is its time, unless its hold
+// has lasted too long for a poll.
+std::optional<pb::Poller> create_poller(const pb::ControlState& state,
+                                        const pb::SourceLoss& close,
+                                        Duration hold_duration,
+                                        Duration max_hold);
+void record_poller(const pb::Poller& poller, pb::ControlState& state);
+void erase_poller(const std::string& source, pb::ControlState& state);
+
+bool has_overdue_poller(const pb::ControlState& state, Time now);
+// Erases the pollers that are overdue at `now`, and returns their last closes.
+std::vector<pb::SourceLoss> take_overdue_closes(Time now,
+                                                pb::ControlState& state);
+
+}  // namespace twinwarp
