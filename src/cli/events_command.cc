@@ -45,13 +45,12 @@ void run_events(EventsOptions options) {
   }
   throw_if_error(consume_events(
       options.cluster, options.parameters,
-      [&](std::span<const ReceivedEvent> events) {
+      [&](std::span<const ReceivedEvent> events, const std::string& cursor) {
         TWINWARP_RETURN_IF_ERROR(publisher ? publisher->publish_events(events)
                                            : print_events(events));
         return cursor_file.empty()
                    ? absl::OkStatus()
-                   : write_file_durably(cursor_file,
-                                        events.back().cursor + "\n");
+                   : write_file_durably(cursor_file, cursor + "\n");
       }));
 }
 

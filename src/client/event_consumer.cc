@@ -94,7 +94,7 @@ class EventConnection {
     std::erase_if(events, [this](const ReceivedEvent& event) {
       return drops_markers_ && event.type == "progress";
     });
-    if (!events.empty()) handler_status_ = handle_events_(events);
+    handler_status_ = handle_events_(events, parameters_["cursor"]);
     return handler_status_;
   }
 

@@ -19,9 +19,10 @@ struct ReceivedEvent {
   std::string line;
 };
 
-// Receives consecutive events; never none. An error ends consume_events.
-using EventHandler =
-    std::function<absl::Status(std::span<const ReceivedEvent>)>;
+// Receives consecutive events, possibly none, and the cursor after them. An
+// error ends consume_events.
+using EventHandler = std::function<absl::Status(std::span<const ReceivedEvent>,
+                                                const std::string& cursor)>;
 
 // Blocks while it reads GET /v1/events with the query `parameters`. After a
 // node fails, it resumes on another one without a gap or a repeat. With

@@ -195,6 +195,20 @@ def test_publisher_resumes_from_its_saved_cursor(start_cluster, tmp_path):
     assert cursor_file.read_text().strip() > events[0]["cursor"]
 
 
+def test_cursor_file_advances_without_a_matching_event(start_cluster, tmp_path):
+    cluster = start_cluster(plant=create_plant(), node_count=1)
+    cluster.wait_for_commit(time.time_ns())
+    path = tmp_path / "cursor"
+    arguments = ("--url", cluster.url, "--types", "alarm", "--cursor-file", path)
+
+    assert run_twinwarp("events", *arguments).stdout == ""
+    first_cursor = path.read_text()
+    cluster.wait_for_commit(time.time_ns())
+    assert run_twinwarp("events", *arguments).stdout == ""
+
+    assert path.read_text() > first_cursor
+
+
 def test_refuses_invalid_requests_and_outdated_cursors(start_cluster, tmp_path):
     options = ("--retention", "4s", "--segment-duration", "500ms")
     cluster = start_cluster(*options, plant=create_plant(), node_count=1)
