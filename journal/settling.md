@@ -56,5 +56,4 @@ that this rule was made against, so both are now null there too.
 ## Limits
 
 - One replication settles as soon as its noise fits the tolerance. The stop above then gave -35, and -21 after 100 h.
-- All alternatives are judged from the last change of any of them.
 - Whether a parameter is set back is judged by means, and for an estimated object without `mtbf` and `mttr`.

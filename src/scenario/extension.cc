@@ -43,6 +43,20 @@ void raise_horizon(Duration min_horizon, pb::ScenarioRequest& request) {
   request.set_horizon(request.horizon() + added);
 }
 
+void set_effect_times(const plant::PlantDefinition& definition,
+                      const ChangeEffects& effects, Time fork_time,
+                      pb::SettlingPlan& plan) {
+  if (effects.end_time == kMinTime) return;
+  plan.set_change_duration(effects.end_time - fork_time);
+  if (effects.schedule_effect_time != kMinTime)
+    plan.set_schedule_effect_duration(effects.schedule_effect_time - fork_time);
+  plan.set_lead_time(
+      plant::estimate_lead_time(definition, effects.longest_times));
+  plan.set_min_lead_time(plant::estimate_lead_time(
+      definition, effects.longest_times, /*queue_occupancy=*/0));
+  plan.set_cycle_time(plant::get_median_cycle_time(definition));
+}
+
 }  // namespace
 
 void extend_horizon(const plant::PlantDefinition& definition,
@@ -54,24 +68,21 @@ void extend_horizon(const plant::PlantDefinition& definition,
   if (!request.includes_baseline()) return;
   pb::SettlingPlan plan;
   const bool has_edit = !request.plant_delta().empty();
-  ChangeEffects effects = {.end_time =
-                               has_edit ? request.fork_time() : kMinTime};
+  const ChangeEffects edit_effects = {.end_time = has_edit ? request.fork_time()
+                                                           : kMinTime};
+  ChangeEffects effects = edit_effects;
   for (const pb::ScenarioRequest& alternative : list_alternatives(request)) {
     const auto changes = convert_request_changes(definition, alternative);
     plan.add_has_only_stops(effects.add_changes(definition, changes.value()) &&
                             !has_edit);
+    if (request.alternatives().empty()) continue;
+    ChangeEffects own_effects = edit_effects;
+    own_effects.add_changes(definition, *changes);
+    set_effect_times(definition, own_effects, request.fork_time(),
+                     *plan.add_alternative_plans());
   }
   if (effects.end_time == kMinTime) return;
-  plan.set_change_duration(effects.end_time - request.fork_time());
-  if (effects.schedule_effect_time != kMinTime) {
-    plan.set_schedule_effect_duration(effects.schedule_effect_time -
-                                      request.fork_time());
-  }
-  plan.set_lead_time(
-      plant::estimate_lead_time(definition, effects.longest_times));
-  plan.set_min_lead_time(plant::estimate_lead_time(
-      definition, effects.longest_times, /*queue_occupancy=*/0));
-  plan.set_cycle_time(plant::get_median_cycle_time(definition));
+  set_effect_times(definition, effects, request.fork_time(), plan);
   // A very large buffer is rarely half full.
   const Duration likely_lead_time =
       std::min(plan.lead_time(), 2 * plan.min_lead_time());

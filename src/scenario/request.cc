@@ -285,10 +285,14 @@ std::optional<pb::ScenarioRequest> move_fork_time(pb::ScenarioRequest request,
       divide_rounding_up(std::max<Duration>(age, 0), kMillisecond) *
       kMillisecond;
   if (request.has_settling()) {
-    request.mutable_settling()->set_change_duration(
-        request.settling().change_duration() + delay);
-    request.mutable_settling()->set_schedule_effect_duration(
-        request.settling().schedule_effect_duration() + delay);
+    const auto delay_plan = [delay](pb::SettlingPlan& plan) {
+      plan.set_change_duration(plan.change_duration() + delay);
+      plan.set_schedule_effect_duration(plan.schedule_effect_duration() +
+                                        delay);
+    };
+    delay_plan(*request.mutable_settling());
+    std::ranges::for_each(
+        *request.mutable_settling()->mutable_alternative_plans(), delay_plan);
   }
   std::vector<std::string*> change_lists = {request.mutable_changes()};
   for (pb::ScenarioAlternative& alternative : *request.mutable_alternatives())

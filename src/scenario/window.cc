@@ -24,9 +24,17 @@ std::vector<Time> list_series_times(const pb::ScenarioRequest& request) {
   return times;
 }
 
-std::vector<Time> list_check_times(const pb::ScenarioRequest& request) {
-  const Time change_end =
-      request.fork_time() + request.settling().change_duration();
+const pb::SettlingPlan& get_alternative_plan(const pb::ScenarioRequest& request,
+                                             int alternative_index) {
+  const pb::SettlingPlan& plan = request.settling();
+  return plan.alternative_plans().empty()
+             ? plan
+             : plan.alternative_plans(alternative_index);
+}
+
+std::vector<Time> list_check_times(const pb::ScenarioRequest& request,
+                                   const pb::SettlingPlan& plan) {
+  const Time change_end = request.fork_time() + plan.change_duration();
   const Time end = request.fork_time() + request.horizon();
   if (!request.has_settling() || change_end >= end) return {};
   const Time origin = get_window(request).begin;
@@ -49,7 +57,13 @@ std::vector<Time> list_check_times(const pb::ScenarioRequest& request) {
 std::vector<Time> list_sample_times(const pb::ScenarioRequest& request) {
   std::set<Time> times = {request.fork_time() + request.horizon()};
   for (const Time time : list_series_times(request)) times.insert(time);
-  for (const Time time : list_check_times(request)) times.insert(time);
+  for (int index = 0;
+       index < std::max(request.settling().alternative_plans_size(), 1);
+       ++index) {
+    for (const Time time :
+         list_check_times(request, get_alternative_plan(request, index)))
+      times.insert(time);
+  }
   times.erase(request.fork_time());
   return {times.begin(), times.end()};
 }

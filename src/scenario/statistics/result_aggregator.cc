@@ -170,8 +170,8 @@ void ResultAggregator::add_runs(std::uint32_t replication,
     outcome.set_start_job_count(get_sample_totals(run, 0).plant.job_count);
     outcome.set_meets_target(meets_target(values.back()));
     if (view == kScenarioView && request_.has_settling()) {
-      *outcome.mutable_settling() =
-          measure_settling(request_, run, *runs[kBaselineView]);
+      *outcome.mutable_settling() = measure_settling(
+          request_, alternative_index_, run, *runs[kBaselineView]);
     }
     if (!request_.rank_kpi().empty()) {
       const auto value =

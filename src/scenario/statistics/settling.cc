@@ -89,6 +89,7 @@ bool is_difference_steady(const pb::ScenarioResult& result, bool has_only_stops,
 }  // namespace
 
 pb::SettlingSample measure_settling(const pb::ScenarioRequest& request,
+                                    int alternative_index,
                                     const pb::RunResult& run,
                                     const pb::RunResult& baseline) {
   pb::SettlingSample sample;
@@ -105,12 +106,13 @@ pb::SettlingSample measure_settling(const pb::ScenarioRequest& request,
                  std::abs(run.final_contents().at(scope) -
                           baseline.final_contents(scope))));
   }
-  std::vector<Time> times = list_check_times(request);
+  const pb::SettlingPlan& plan =
+      get_alternative_plan(request, alternative_index);
+  std::vector<Time> times = list_check_times(request, plan);
   if (times.empty()) {
     sample.set_excess_duration(-1);
     return sample;
   }
-  const pb::SettlingPlan& plan = request.settling();
   // No part waits for more parts than the plant has.
   const Duration lead_time = std::llround(
       std::min(static_cast<double>(plan.lead_time()),

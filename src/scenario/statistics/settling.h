@@ -8,6 +8,7 @@ namespace twinwarp {
 
 // Requires: `request` has a pb::SettlingPlan.
 pb::SettlingSample measure_settling(const pb::ScenarioRequest& request,
+                                    int alternative_index,
                                     const pb::RunResult& run,
                                     const pb::RunResult& baseline);
 

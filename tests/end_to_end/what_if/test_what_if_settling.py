@@ -101,6 +101,20 @@ def test_comparison_that_cannot_settle_has_no_rank_and_no_overall(api):
     assert run_scenario(api, **scenario["request"])["result"] == result
 
 
+def test_alternative_is_judged_from_its_own_changes(api):
+    request = {"at": api.cluster.get_commit_point(), "horizon": "10h"}
+    request |= {"extension": "0s", "baseline": True}
+    alternatives = create_alternatives("9h")
+
+    result = run_scenario(api, alternatives=alternatives, **request)["result"]
+
+    assert [x["is_settled"] for x in result["alternatives"]] == [False, True]
+    assert result["is_settled"] is False
+    for alternative, is_settled in zip(alternatives, (False, True)):
+        single = run_scenario(api, changes=alternative["changes"], **request)["result"]
+        assert single["is_settled"] is is_settled
+
+
 def test_short_extension_reports_the_jobs_that_are_still_inside(api):
     request = {"horizon": "8h", "changes": create_stop("30m", "7h")}
     scenario = run_scenario(api, baseline=True, extension="1h", **request)
