@@ -16,7 +16,7 @@ The fixes of version 6 added further cases, which their authors read from the co
 | A hold that ends within about 250 ms after a node has become a primary can leave a sensor unmarked, or mark it for its former source | [crash_loses_gate_binding](bugs/crash_loses_gate_binding.md) |
 | A sensor that another source still feeds can get an outage: if an epoch begins between a `DELETE` and its commit, at the clean stop of a redundant connector, at any expiry after an upgrade until it reports, or if an area token holds under its writer's name | [outage-sources](outage-sources.md) |
 | After a power loss of the bridge's machine without `--will-topic`, the death of a QoS 0 or Sparkplug sensor that is no KPI sensor can be dropped | [mqtt_publishers_and_restarts](bugs/mqtt_publishers_and_restarts.md) |
-| An OPC UA bridge that is killed after it has stored values, but before it holds, starts no outage | [opcua_outage_without_hold](bugs/opcua_outage_without_hold.md) |
+| An OPC UA bridge that is killed after it has stored values, but before its first watermark, starts no outage | [opcua_outage_without_hold](bugs/opcua_outage_without_hold.md) |
 | An OPC UA backlog in one message that takes over `max_hold` + 7 s can cost the hold | [opcua_reconnects_and_gaps](bugs/opcua_reconnects_and_gaps.md) |
 | A table with an unknown header above another one passes for title rows | [table_cells_are_misread](bugs/table_cells_are_misread.md) |
 | `feed` misses a resend or correction whose response is lost, if it is sealed and the primary restarts before the retry | [feed_misses_resends_of_late_readings](bugs/feed_misses_resends_of_late_readings.md) |

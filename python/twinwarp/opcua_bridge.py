@@ -224,9 +224,9 @@ class OpcUaBridge:
         if subscription is None or not await adopt_subscription(
             client.uaclient.session, subscription.subscription_id
         ):
-            if saved_key:
+            self._restore_complete_time()
+            if saved_key or self._progress.complete_time:
                 self.record_problem("lost_subscriptions", "the subscription has ended")
-                self._restore_complete_time()
                 self._subscription_file.write_text("")
             self._is_subscription_outdated = False
             subscription = await self._create_subscription(client)
@@ -453,10 +453,12 @@ class OpcUaBridge:
     ) -> None:
         """`server_time` is that of the last response."""
         progress = self._progress
-        if (
-            complete_time
-            > progress.complete_time + subscription.get_max_round_nanoseconds()
-        ):
+        round_nanoseconds = subscription.get_max_round_nanoseconds()
+        # Without values to store, only this shows that the cluster is away. A current
+        # watermark would start a new hold before the check of the former one.
+        if self._writer.get_wait_seconds() * 1e9 > round_nanoseconds:
+            return
+        if complete_time > progress.complete_time + round_nanoseconds:
             await self._run_in_worker(client, subscription, self._check_hold)
         if progress.needs_current_values:
             refresh = self._refresh = self._refresh or _ValueRefresh(time.monotonic())

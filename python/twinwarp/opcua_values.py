@@ -38,6 +38,9 @@ class ValueRecorder:
         self._initial_sensors: set[str] = set()
         # Of their ignored initial values, which a server may send again.
         self._ignored_times: dict[str, Optional[int]] = {}
+        # The last good value of each event sensor, and those whose status is bad.
+        self._event_values: dict[str, Value] = {}
+        self._bad_sensors: set[str] = set()
         # What write_current_values will write, by sensor.
         self._current_values: dict[str, Value] = {}
         self._probe = QueueProbe()
@@ -51,6 +54,8 @@ class ValueRecorder:
             "level_bits": list(self._level_bits),
             "initial_sensors": list(self._initial_sensors),
             "ignored_times": self._ignored_times,
+            "event_values": self._event_values,
+            "bad_sensors": list(self._bad_sensors),
             "probe_time": self._probe.last_time,
         }
 
@@ -59,6 +64,8 @@ class ValueRecorder:
         self._level_bits = set(snapshot["level_bits"])
         self._initial_sensors = set(snapshot["initial_sensors"])
         self._ignored_times = snapshot["ignored_times"]
+        self._event_values = snapshot.get("event_values", {})
+        self._bad_sensors = set(snapshot.get("bad_sensors", ()))
         self._probe = QueueProbe(snapshot.get("probe_time"))
 
     def has_event_kind(self, tag: Tag) -> bool:
@@ -169,7 +176,8 @@ class ValueRecorder:
         is_initial = tag.sensor in self._initial_sensors
         self._initial_sensors.discard(tag.sensor)
         ignored_time = self._ignored_times.pop(tag.sensor, None)
-        is_old = is_initial or (time and time == ignored_time)
+        is_recovery = self._record_status(tag, value)
+        is_old = is_initial or is_recovery or (time and time == ignored_time)
         if is_old and value is not None and not self._is_repeatable(tag, value):
             self._ignored_times[tag.sensor] = time
             return None
@@ -178,6 +186,20 @@ class ValueRecorder:
         if tag.sensor in self._current_values:
             self._current_values[tag.sensor] = value
         return self._write_reading(tag, value, time)
+
+    def _record_status(self, tag: Tag, value: Value) -> bool:
+        """Returns whether an event's value has only returned from a bad status."""
+        if not self.has_event_kind(tag):
+            return False
+        if value is None:
+            self._bad_sensors.add(tag.sensor)
+            return False
+        was_bad = tag.sensor in self._bad_sensors
+        self._bad_sensors.discard(tag.sensor)
+        # A tag that has been bad since the start has a value of unknown age.
+        is_unchanged = self._event_values.get(tag.sensor, value) == value
+        self._event_values[tag.sensor] = value
+        return was_bad and is_unchanged
 
     def _convert_sample(self, tag: Tag, sample: ua.DataValue) -> Value:
         is_good = sample.StatusCode is None or sample.StatusCode.is_good()

@@ -140,6 +140,8 @@ class Writer:
         self._commit_point = 0
         self._watermark = 0
         self._decided_watermark = 0
+        # The monotonic time at which the undecided round began.
+        self._round_time: Optional[float] = None
         # Late readings that are sent again at _archive_retry_time.
         self._unarchived_entries: list[_Entry] = []
         self._archive_retry_time = 0.0
@@ -252,6 +254,11 @@ class Writer:
             if source["name"] == self._source and source["holding"]:
                 return parse_time(source["watermark"])
         return None
+
+    def get_wait_seconds(self) -> float:
+        """Returns how long the current readings or heartbeat have been undecided."""
+        round_time = self._round_time
+        return 0 if round_time is None else monotonic() - round_time
 
     def close_source(self) -> None:
         """Starts an outage of this source's sensors, but keeps the writer open."""
@@ -412,7 +419,9 @@ class Writer:
             # A longer round would delay the current readings.
             entries += self._unarchived_entries[:_MAX_REQUEST_SIZE]
             del self._unarchived_entries[:_MAX_REQUEST_SIZE]
+        self._round_time = monotonic()
         refusals = self._send_oldest_first(entries, watermark)
+        self._round_time = None
         with self._condition:
             previous_count = self._decided_count
             if not self._unarchived_entries:

@@ -46,17 +46,18 @@ std::optional<Time> BridgeWatermark::take_due_marker() {
   return marker_time;
 }
 
-void BridgeWatermark::record_reception() {
+bool BridgeWatermark::record_reception() {
   const Time now = clock_.get_monotonic_time();
   const Duration silence = now - unanswered_since_.value_or(now);
   unanswered_since_.reset();
-  if (silence <= kMaxBrokerSilence) return;
+  if (silence <= kMaxBrokerSilence) return false;
   const Duration grace = std::min(reconnect_grace_, 2 * silence);
   if (silences_.size() < kMaxSilenceCount) {
     silences_.push_back({.start_time = unanswered_marker_time_});
   }
   silences_.back().end_time = unanswered_marker_time_ + silence + grace;
   follow_time_ = std::max(follow_time_, now + grace + kMarkerTimeout);
+  return true;
 }
 
 bool BridgeWatermark::is_valid_marker(Time marker_time) const {

@@ -34,7 +34,8 @@ class BridgeWatermark {
   void start_connection(bool follows_outage);
   // Returns the time of a marker that is to be published now.
   std::optional<Time> take_due_marker();
-  void record_reception();
+  // Returns whether it ends a silence of the broker.
+  bool record_reception();
   // While the bridge does not read, it cannot notice a silence of the broker.
   void record_suspension() { unanswered_since_.reset(); }
   // False if messages that a disconnect has delayed may follow that marker.

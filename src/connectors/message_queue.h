@@ -16,6 +16,8 @@ class MessageQueue {
     ReceivedMessage message;
     // Set if the entry is the start of a connection instead of a message.
     std::optional<bool> is_session_resumed;
+    // For that start: the earliest time of a value that may have been lost.
+    std::optional<Time> gap_start_time = std::nullopt;
     bool is_marker = false;
     // Set for a marker that the watermark may follow.
     std::optional<Time> marker_time;

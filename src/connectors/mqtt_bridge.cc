@@ -258,7 +258,7 @@ class MqttBridge {
     if (session_->is_connected() && std::exchange(is_new_session_, false)) {
       start_connection();
     }
-    if (!messages.empty()) watermark_.record_reception();
+    if (!messages.empty()) record_reception();
     detect_pause();
     // The broker has sent all that it had when the read began.
     const bool is_drained = messages.size() < MqttSession::kMaxBatchSize &&
@@ -266,10 +266,16 @@ class MqttBridge {
     for (ReceivedMessage& message : messages) queue_message(std::move(message));
     if (auto marker = std::exchange(unpublished_marker_, {});
         marker && is_drained) {
-      watermark_.record_reception();
+      record_reception();
       queue_message({*std::move(marker)});
     }
     return absl::OkStatus();
+  }
+
+  // The hold may have expired in a silence, and no other would follow it.
+  void record_reception() {
+    if (watermark_.record_reception() && options_.is_holding)
+      fetch_commit_point();
   }
 
   // Call this after each read.
@@ -369,7 +375,8 @@ class MqttBridge {
     const bool follows_outage = has_lost_broker_ || session_->is_resumed();
     watermark_.start_connection(follows_outage);
     backlog_end_time_ = kMaxTime;
-    queue_.push_entry({.is_session_resumed = session_->is_resumed()});
+    queue_.push_entry({.is_session_resumed = session_->is_resumed(),
+                       .gap_start_time = watermark_.get_earliest_time()});
     if (follows_outage && options_.is_holding) fetch_commit_point();
   }
 
@@ -474,6 +481,8 @@ class MqttBridge {
     MqttDecoder::Times times = get_decoder_times(entry.arrival_time);
     times.is_backlog = entry.is_backlog;
     if (entry.is_session_resumed) {
+      // fetch_commit_point may have raised the watermark since.
+      times.earliest_time = entry.gap_start_time.value_or(times.earliest_time);
       // After a crash the cluster may have a newer watermark than the state
       // file. The arrival of its marker was saved before it was sent.
       if (const auto saved = reader_.get_saved_arrival_time();
@@ -481,13 +490,19 @@ class MqttBridge {
         times.earliest_time =
             std::max(times.earliest_time, *saved - options_.max_disorder);
       }
+      gap_start_time_ = times.earliest_time;
       return add_result(
           reader_.start_connection(*entry.is_session_resumed, times,
                                    queue_.list_renumbered_hashes()),
           "", false);
     }
+    if (!entry.is_backlog) gap_start_time_.reset();
+    // A will in the backlog may be as old as the gap.
+    MqttDecoder::Times message_times = times;
+    if (gap_start_time_ && !is_sparkplug_topic(entry.message.topic))
+      message_times.earliest_time = *gap_start_time_;
     const MqttDecoder::Result result =
-        reader_.read_message(entry.message, times);
+        reader_.read_message(entry.message, message_times);
     const bool has_qos_1 = entry.message.packet_id != 0;
     add_result(result, entry.message.topic, has_qos_1);
     if (options_.is_holding) {
@@ -704,6 +719,8 @@ class MqttBridge {
   // The time of the first marker after a pause or a reconnect, until it
   // returns; kMaxTime until it is published.
   std::optional<Time> backlog_end_time_;
+  // Of the connection whose backlog is being decoded.
+  std::optional<Time> gap_start_time_;
   Time next_limits_time_ = kMinTime;
   Time next_save_time_ = kMinTime;
   Time stop_deadline_ = kMaxTime;

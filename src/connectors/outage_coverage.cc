@@ -86,6 +86,7 @@ void OutageCoverage::detect_polls(const Reading& reading,
           .first->second;
   const Reading last = std::exchange(series.last_reading, reading);
   const Duration interval = reading.time - last.time;
+  outage.has_buffer |= interval > 0;
   const plant::SensorKind kind = plant_.sensors[reading.sensor].kind;
   const bool is_event = kind == plant::SensorKind::kVerdict ||
                         (kind == plant::SensorKind::kCycleComplete &&

@@ -35,7 +35,7 @@ class OutageCoverage {
   void add_committed_reading(const Reading& reading);
   void add_late_reading(const Reading& reading);
 
-  // Whether an outage has neither ended nor had a late reading.
+  // Whether an outage has neither ended nor had a buffer.
   bool is_awaiting_buffer() const;
   // Whether the late `reading` may belong to such an outage.
   bool is_awaited(const Reading& reading) const;
@@ -56,9 +56,7 @@ class OutageCoverage {
   };
 
   struct Outage {
-    bool is_awaiting_buffer() const {
-      return !marks.empty() && first_late_time == kMaxTime;
-    }
+    bool is_awaiting_buffer() const { return !marks.empty() && !has_buffer; }
 
     std::map<SensorIndex, Reading> marks;
     // Of the first mark.
@@ -72,6 +70,9 @@ class OutageCoverage {
     std::map<SensorIndex, LateSeries> series;
     // The shortest at which the source has polled a sensor.
     Duration poll_interval = kMaxTime;
+    // Whether a sensor has late readings of two times. A single one may be its
+    // current value, with the time of its last change.
+    bool has_buffer = false;
     // Whether there are late readings of an analog sensor, and of a gate or a
     // verdict.
     bool has_samples = false;

@@ -87,6 +87,13 @@ TEST_F(OutageCoverageTest, SamplesThatEndEarlyAreFollowedByMarks) {
   EXPECT_EQ(result.added_marks.begin()->time, 7 * kSecond);
 }
 
+TEST_F(OutageCoverageTest, CurrentValuesAreNoBuffer) {
+  add_mark("done", kGateway);
+  add_buffer("weld.fault", kGateway, 6, 6);
+  add_buffer("weld.running", kGateway, 14, 14);
+  EXPECT_THAT(list_covered_sensors(), IsEmpty());
+}
+
 TEST_F(OutageCoverageTest, GapAmongPollsIsMarked) {
   add_mark("done", kGateway);
   add_buffer("weld.fault", kGateway, 1, 10);

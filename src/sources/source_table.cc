@@ -145,6 +145,10 @@ Time SourceTable::find_lowest_watermark() const {
 void SourceTable::record_interruption(Time running_time) {
   for (auto& [name, holder] : holders_)
     holder.lease.record_interruption(running_time);
+  for (auto& [name, source] : non_holders_) {
+    if (source.silence_time)
+      source.silence_time = std::max(*source.silence_time, running_time);
+  }
 }
 
 void SourceTable::block_sources(Time running_time) {
@@ -236,7 +240,11 @@ void SourceTable::record_report(const std::string& source,
     } else if (report.is_unregistered &&
                (non_holders_.size() < kMaxNonHolderCount ||
                 non_holders_.contains(source))) {
-      non_holders_[source] = {report, running_time};
+      non_holders_[source] = {report, running_time, running_time};
+    }
+    if (const auto entry = non_holders_.find(source);
+        entry != non_holders_.end() && entry->second.silence_time) {
+      entry->second.silence_time = running_time + report.wait_duration;
     }
     return;
   }
@@ -288,6 +296,7 @@ bool SourceTable::expire_holders(Time now, Time running_time) {
     lost_sources_.erase(lost_sources_.begin(),
                         lost_sources_.end() - kMaxNonHolderCount);
   }
+  log_silent_non_holders(now, running_time);
   std::erase_if(non_holders_, [running_time](const auto& entry) {
     return entry.second.report_time < running_time - kNonHolderLifetime;
   });
@@ -296,6 +305,26 @@ bool SourceTable::expire_holders(Time now, Time running_time) {
   });
   TWINWARP_CHECK(limits_.size() == holders_.size());
   return has_expired;
+}
+
+void SourceTable::log_silent_non_holders(Time now, Time running_time) {
+  for (auto& [name, source] : non_holders_) {
+    const Duration silence =
+        running_time - source.silence_time.value_or(running_time);
+    // A lost source that sends its backlog has no reason to pause.
+    if (silence <= kCurrentSourceLag ||
+        (silence <= get_max_hold(settings_, name) &&
+         std::ranges::count(lost_sources_, name, &pb::SourceStatus::name) ==
+             0)) {
+      continue;
+    }
+    source.silence_time.reset();
+    pb::SourceLoss loss;
+    loss.set_source(name);
+    loss.set_watermark(now - silence);
+    loss.set_is_close(true);
+    unlogged_losses_[get_loss_id(loss)] = loss;
+  }
 }
 
 bool SourceTable::confirms_clock_step(Time stepped_time) const {

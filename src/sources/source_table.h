@@ -187,6 +187,9 @@ class SourceTable {
   struct NonHolder {
     SourceReport report;
     Time report_time = 0;
+    // The running time from which it counts as silent; empty once that is
+    // logged.
+    std::optional<Time> silence_time;
   };
   struct ClosedSource {
     Time close_time = 0;
@@ -198,6 +201,8 @@ class SourceTable {
 
   static void detect_clock_step(Holder& holder, const SourceReport& report,
                                 Duration max_hold, Time running_time);
+  // Their values have ended outages, but they have no hold that could expire.
+  void log_silent_non_holders(Time now, Time running_time);
   // Returns whether `holder` may go on holding.
   bool evaluate_hold(Holder& holder, Duration max_hold, Time now,
                      Time running_time) const;

@@ -56,6 +56,16 @@ TEST_F(SourceTableTest, SilentSourceHoldsForMaxHoldAfterFallingBehind) {
   EXPECT_FALSE(table_.get_limit().has_value());
 }
 
+TEST_F(SourceTableTest, LostSourceThatFallsSilentAgainIsLoggedAgain) {
+  run_until(20 * kSecond);
+  run_until(25 * kSecond, [](Time now) { return now - 10 * kSecond; });
+  EXPECT_EQ(table_.get_unlogged_losses().size(), 1);
+  run_until(28 * kSecond);
+  EXPECT_EQ(table_.get_unlogged_losses().size(), 2);
+  run_until(60 * kSecond);
+  EXPECT_EQ(table_.get_unlogged_losses().size(), 2);
+}
+
 TEST_F(SourceTableTest, SourceHoldsWhileItCatchesUp) {
   run_until(10 * kSecond);
   run_until(60 * kSecond,

@@ -102,6 +102,33 @@ class BridgeTest(unittest.TestCase):
             recorder.restore_snapshot(snapshot)
         self.writer.write.assert_called_once_with("s", 2, 2 * SECOND, 0)
 
+    def test_event_is_not_repeated_by_the_recovery_of_its_status(self) -> None:
+        sensors = {"s": {"kind": "verdict"}}
+        recorder = ValueRecorder([Tag("i=1", "s")], sensors, self.writer, print)
+        uncertain = 0x40000000
+        for second, status in enumerate((0, uncertain, 0, 0), 1):
+            message = create_result(1, second, status=status).NotificationMessage
+            item = message.NotificationData[0].MonitoredItems[0]
+            item.Value = dataclasses.replace(item.Value, Value=ua.Variant("scrap"))
+            recorder.write_message(message, 0, 9, 0)
+        self.assertEqual(
+            [call.args[1:3] for call in self.writer.write.call_args_list],
+            [("scrap", SECOND), (None, 2 * SECOND), ("scrap", 4 * SECOND)],
+        )
+
+    def test_watermark_waits_for_an_undecided_heartbeat(self) -> None:
+        self.writer.fetch_is_holding.return_value = False
+        subscription = Subscription(1, 0.2, 9)
+        self.bridge._progress.complete_time = SECOND
+        for step in range(1, 40):
+            # The heartbeats are undecided until the last step.
+            self.writer.get_wait_seconds.return_value = step / 10 * (step < 39)
+            now = SECOND + step * SECOND // 10
+            asyncio.run(
+                self.bridge._advance_complete_time(mock.Mock(), subscription, now, now)
+            )
+        self.assertTrue(self.bridge._progress.needs_current_values)
+
     def test_level_verdict_is_repeated_only_if_it_is_a_pass(self) -> None:
         tag = Tag("i=1", "s")
         sensors = {"s": {"kind": "verdict", "mode": "level"}}

@@ -7,7 +7,13 @@ import time
 import pytest
 
 from end_to_end.connectors.test_mqtt_bridge import assert_stored_once
-from ingest_support import INGEST_PLANT, SECOND, export_readings, get_future_time
+from ingest_support import (
+    INGEST_PLANT,
+    SECOND,
+    export_readings,
+    get_future_time,
+    list_holding_sources,
+)
 from local_cluster import parse_time, run_twinwarp, wait_until
 from mqtt_mocks import run_proxy, run_proxy_with_slow_backlog
 from mqtt_support import CLUSTER_OPTIONS, Broker, run_bridge
@@ -110,6 +116,40 @@ def test_bad_quality_after_a_kill_is_not_late(cluster, broker, peer):
             assert bridge.stop()["refused"] == 0
             bridge.start()
             cluster.wait_for_commit(time.time_ns())
+
+
+def test_gap_after_a_lost_hold_is_archived_from_its_start(start_cluster, broker, peer):
+    cluster = start_cluster("--max-hold=1s", plant=INGEST_PLANT, node_count=1)
+    with run_bridge(cluster, broker) as bridge:
+        t = get_future_time()
+        peer.publish("plant/seal.flow", {"time": t, "value": 1}, 0)
+        cluster.wait_for_commit(t)
+        bridge.kill()
+        kill_time = time.time_ns()
+        wait_until(lambda: not list_holding_sources(cluster))
+        bridge.start()
+
+        target = f"/v1/late-readings?from={t}&to={kill_time}"
+        wait_until(lambda: b"null" in cluster.send_until_decided("GET", target).body)
+
+
+@pytest.mark.idle_cores
+def test_holds_again_in_the_grace_after_a_stall(start_cluster, broker):
+    cluster = start_cluster("--max-hold=1s", plant=INGEST_PLANT, node_count=1)
+    options = ("--max-disorder=100ms", "--max-publisher-wait=0s")
+    with run_bridge(cluster, broker, "--reconnect-grace=1m", timing_options=options):
+        broker.process.send_signal(signal.SIGSTOP)
+        wait_until(lambda: not list_holding_sources(cluster))
+        broker.process.send_signal(signal.SIGCONT)
+
+        def find_hold():
+            sources = cluster.get_json("/v1/status")["sources"]
+            return next((x for x in sources if x["holding"]), None)
+
+        watermark = parse_time(wait_until(find_hold)["watermark"])
+        # The grace, of twice the stall, keeps the watermark at that commit point.
+        wait_until(lambda: time.time_ns() > watermark + 2 * SECOND)
+        assert cluster.get_commit_point() < watermark + SECOND // 10
 
 
 def test_broker_crash_repeats_no_acknowledged_message(cluster, broker, peer):

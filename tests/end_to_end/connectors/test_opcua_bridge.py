@@ -4,6 +4,7 @@ import contextlib
 import json
 import os
 import re
+import shutil
 import signal
 import socket
 import subprocess
@@ -311,6 +312,19 @@ def test_events_count_once_and_gaps_have_bad_quality(create_site):
     site.start_bridge()
     wait_until(lambda: site.list_values("fault", gap_start)[-2:] == [None, 0])
     site.check_readings(site.wait_for_delivery())
+
+
+def test_restart_without_state_files_marks_the_gap(create_site):
+    site = create_site(1)
+    bridge = site.start_bridge()
+    start = site.wait_for_delivery()
+    bridge.kill()
+    bridge.wait()
+    shutil.rmtree(site.directory / "state")
+    site.wait_for_served_values(20)
+    site.start_bridge()
+    site.wait_for_delivery()
+    assert None in site.list_values("tag0", start)
 
 
 def test_unchanged_tags_are_observed_after_a_lost_hold(create_site):
