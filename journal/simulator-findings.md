@@ -295,3 +295,9 @@ Any change of timing changes a seed's run, so these reproduce only on the builds
 
 Seed 1599 reported an answer with one reading more than the final history. That was the outage reading of a closed source, 1 ns after the time through which the
 simulator had read the history. Runs beyond the fault model assume that no reading follows it, which was untrue once a close logged one. They now read it after that commit.
+
+## Seed 330003368: a false report of a deleted last copy
+
+The primary's sealed segment was damaged, and it then rewrote its log. Three other members had the history through the commit point, 0.51 s, in their last batch, which they had received at a commit point of 0.46 s.
+The checker counted a disk that lacks any later batch only through the commit point of its own last one. It now counts it through the commit point at which the first lacking batch was written, since that batch and later ones can revoke nothing earlier.
+With that rule the seed passes all other checks, including the comparison of the whole history.

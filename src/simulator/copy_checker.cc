@@ -191,8 +191,9 @@ void CopyChecker::record_log_append(const Disk& disk, const WriteBatch& batch) {
     const auto& record = records_[argument] = parse_record_metadata(*argument);
     for (const pb::LogRecord::Entry& entry : record.entries()) {
       for (const LpIndex lp : entry.append().lps()) {
-        std::uint64_t& count = batch_counts_[{lp, entry.append().epoch()}];
-        count = std::max(count, entry.append().position().batch_count());
+        const pb::BatchPosition& position = entry.append().position();
+        batch_commit_times_[{lp, entry.append().epoch()}].emplace(
+            position.batch_count(), position.commit_time());
       }
     }
   }
@@ -362,11 +363,14 @@ CopyChecker::InstantSet CopyChecker::find_tail_instants(const Disk& disk,
   if (!replay.checkpoint_time) return {};
   const pb::Reset& state = replay.state;
   Time end_time = state.covered_time();
-  // A batch that the disk lacks may have revoked what was tentative.
-  if (const auto last = batch_counts_.find({lp, state.epoch()});
-      last != batch_counts_.end() &&
-      state.position().batch_count() < last->second) {
-    end_time = std::min(end_time, state.final_time());
+  // The batches that the disk lacks may have revoked what was not committed
+  // before the first of them.
+  if (const auto batches = batch_commit_times_.find({lp, state.epoch()});
+      batches != batch_commit_times_.end()) {
+    const auto next =
+        batches->second.upper_bound(state.position().batch_count());
+    if (next != batches->second.end())
+      end_time = std::min(end_time, std::max(state.final_time(), next->second));
   }
   // What follows the activation of a later term was not committed.
   if (const auto next = activation_times_.upper_bound({lp, state.epoch()});

@@ -65,8 +65,10 @@ class CopyChecker {
   DiskContents segments_;
   // The commit time at the activation of each observed term of each LP.
   std::map<std::pair<LpIndex, std::uint64_t>, Time> activation_times_;
-  // The last history batch that any disk ever had for an LP and an epoch.
-  std::map<std::pair<LpIndex, std::uint64_t>, std::uint64_t> batch_counts_;
+  // By LP and epoch, and then by batch_count: the commit time in the position
+  // of each history batch that any disk ever had.
+  std::map<std::pair<LpIndex, std::uint64_t>, std::map<std::uint64_t, Time>>
+      batch_commit_times_;
   // A cache of parsed values.
   mutable std::map<std::weak_ptr<const std::string>, pb::LogRecord,
                    std::owner_less<>>
