@@ -19,7 +19,6 @@ using nlohmann::json;
 
 constexpr const char* kManifestFile = "manifest.json";
 constexpr const char* kGenesisFile = "genesis";
-constexpr const char* kSeriesClaimsFile = "series-claims";
 
 absl::Status create_damage_error(const fs::path& path) {
   return absl::DataLossError(

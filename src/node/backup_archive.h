@@ -15,6 +15,8 @@
 
 namespace twinwarp {
 
+inline constexpr const char* kSeriesClaimsFile = "series-claims";
+
 // The committed interval in which a backup has the history of every LP.
 struct BackupInterval {
   Time first_time = 0;

@@ -11,6 +11,7 @@
 #include "absl/strings/str_join.h"
 #include "base/files.h"
 #include "late_archive/late_block.h"
+#include "node/backup_archive.h"
 #include "node/cluster_operations.h"
 #include "node/table_backup.h"
 
@@ -23,7 +24,7 @@ namespace fs = std::filesystem;
 constexpr std::size_t kVerifiedLatePageCount = 256;
 
 // The keys of the pages that the backup must have.
-constexpr char kLateIndexFile[] = "late-readings.index";
+constexpr const char* kLateIndexFile = "late-readings.index";
 
 class LatePageFiles {
  public:
@@ -233,8 +234,9 @@ absl::StatusOr<std::set<std::string>> list_record_files(
     const fs::path& backup_directory) {
   TWINWARP_ASSIGN_OR_RETURN(std::set<std::string> names,
                             list_table_files(backup_directory));
-  if (fs::exists(backup_directory / kLateIndexFile))
-    names.insert(kLateIndexFile);
+  for (const char* name : {kLateIndexFile, kSeriesClaimsFile}) {
+    if (fs::exists(backup_directory / name)) names.insert(name);
+  }
   return names;
 }
 

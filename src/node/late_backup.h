@@ -22,7 +22,7 @@ absl::Status back_up_late_readings(
 // Warns if a page that an earlier run has copied has no file.
 void print_lost_page_warning(const std::filesystem::path& backup_directory);
 
-// Returns list_table_files and the index of the pages.
+// Returns list_table_files, the index of the pages and the series claims.
 absl::StatusOr<std::set<std::string>> list_record_files(
     const std::filesystem::path& backup_directory);
 

@@ -403,8 +403,8 @@ void print_record_warnings(const BackupArchive& archive, Time restored_time) {
     if (fs::exists(archive.directory / name)) continue;
     fmt::print(stderr,
                "warning: the backup has lost its file \"{}\", so the restored "
-               "cluster may lack tokens, revocations, audit entries or late "
-               "readings\n",
+               "cluster may lack tokens, revocations, audit entries, late "
+               "readings or series claims\n",
                name);
   }
   print_lost_page_warning(archive.directory);

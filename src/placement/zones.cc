@@ -28,6 +28,10 @@ std::string describe_voter_risk(const pb::Configuration& configuration,
     std::vector<NodeIndex> outside;
     std::ranges::set_difference(status.voters(), nodes,
                                 std::back_inserter(outside));
+    // A voter that has yet to rejoin may have restarted in this zone.
+    std::erase_if(outside, [&](NodeIndex node) {
+      return !is_participant(configuration, node);
+    });
     if (outside.size() >= voters.get_quorum_size()) continue;
     return fmt::format(
         "only the nodes [{}] vote outside zone \"{}\", and {} are needed",

@@ -57,11 +57,12 @@ def attempt_backup(cluster, directory):
 
 def restore_node(cluster, node, backup, *options):
     cluster.erase_node_disk(node)
-    run_twinwarp(
+    result = run_twinwarp(
         *("restore", "--config", cluster.directory / "node-config.json"),
         *("--node", node, "--backup", backup, "--label", "test", *options),
     )
     cluster.start_node(node)
+    return result
 
 
 def expire_history(cluster, last_time):
@@ -266,6 +267,16 @@ def test_gate_ends_no_other_outage_after_a_restore(start_cluster, tmp_path):
     assert measure_observed_share() == 0
     cluster.wait_for_commit(wait_until(send_fault_value))
     assert measure_observed_share() == 1
+
+
+def test_restore_names_lost_series_claims(one_node, tmp_path):
+    line = f"gun,device=a count=1i {time.time_ns() + 10 * SECOND}".encode()
+    assert one_node.send_until_decided("POST", "/api/v2/write", line).status == 204
+    create_backup(one_node, tmp_path)
+    (tmp_path / "series-claims").unlink()
+    one_node.stop()
+
+    assert 'lost its file "series-claims"' in restore_node(one_node, 0, tmp_path).stderr
 
 
 def test_restore_needs_no_removed_node(start_cluster, tmp_path):
