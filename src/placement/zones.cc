@@ -6,6 +6,7 @@
 #include <numeric>
 
 #include "cluster/voter_set.h"
+#include "placement/placement.h"
 
 namespace twinwarp {
 namespace {
