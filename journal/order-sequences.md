@@ -17,7 +17,7 @@ So a limit counts only once another value has come within 100 of it.
 The same distance keeps one outlier, such as 999,999, from ending the wrapping. Each order stores its cycle, so that the API can list its original sequence.
 
 A plan that ends exactly at such a limit and is resent in several requests has the sequences of a wrap. Only the IDs can tell them apart. One that ends
-in more digits than any limit has cannot wrap, so its fingerprints of earlier cycles apply. With shorter IDs it is taken for a wrap, unless [its attributes or a stated cycle](bugs/wraps_drop_or_rebuild_orders.md) tell.
+in more digits than any limit has cannot wrap, so its fingerprints of earlier cycles apply. With shorter IDs it [gets 409](bugs/resent_page_without_attributes.md), unless [its attributes or a stated cycle](bugs/wraps_drop_or_rebuild_orders.md) tell.
 
 **Forgotten orders.** Each page of fingerprints has a range of sequences, which outlives it. An order in that range, and below
 all remembered pages, is listed as rejected, because a rush order looks the same. A what-if clears the range.

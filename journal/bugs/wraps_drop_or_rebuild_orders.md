@@ -25,6 +25,5 @@
 - **Rejected.** Deciding in the model: it sees one order at a time, and half of all new orders have the former variant. A declared modulus: it does not tell (a) from (b).
   A flag "new": a retry would build the orders again. Dropping orders whose attributes are all equal: a leveled schedule repeats its pattern in each cycle.
 - **Cost.** A request with job numbers and no `sequence_cycle` makes one committed query, which copies the source's state; not measured.
-- **Left.** After a plan that has reached a usual limit, a page without attributes is taken for the next cycle, as documented. Refusing it would stop every MES that
-  relies on that wrap; it has an expected failure. With another modulus and no attributes, the next cycle is ignored, and only `repeated_count` says so.
+- **Left.** Pages without attributes, [fixed since](resent_page_without_attributes.md).
   Fingerprints from before version 6 have no attributes.

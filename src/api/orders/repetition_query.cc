@@ -65,8 +65,7 @@ absl::StatusOr<std::uint32_t> count_repeated_orders(const PlantAnswer& answer) {
         "sequence_cycle={} to repeat or correct those, or {} for new bodies",
         verdict.doubtful_count, verdict.first_id.format_text(),
         verdict.doubt == Verdict::kLooksRepeated
-            ? "also their attributes, although the sequence has reached its "
-              "limit"
+            ? "their attributes do not show that the sequence has wrapped"
             : "the sequence may have wrapped",
         verdict.cycle_index, verdict.cycle_index + 1));
   }

@@ -99,9 +99,15 @@ void select_distant_repetitions(const OrderHistoryRecord& history,
   });
 }
 
-bool is_near_usual_limit(const OrderHistoryRecord& history) {
-  return std::ranges::any_of(kWrappingSequences, [&](std::uint32_t limit) {
-    return limit - history.max_received_sequence <= kMaxSequenceStep;
+// Whether one of `repetitions` would begin a cycle after that of `history`,
+// although its request does not continue the sequence from its limit.
+bool begins_cycle(const OrderHistoryRecord& history,
+                  const std::vector<Repetition>& repetitions) {
+  const std::uint32_t modulus = history.get_modulus();
+  const std::uint32_t last_cycle =
+      modulus != 0 ? history.max_sequence / modulus : 0;
+  return std::ranges::any_of(repetitions, [&](const Repetition& entry) {
+    return entry.ended.cycle_index >= last_cycle && !entry.change.extent.wraps;
   });
 }
 
@@ -119,6 +125,8 @@ RepetitionVerdict check_repetitions(const PlantModel& model, ObjectIndex source,
   StateBuffer copy;
   copy.resize_bytes(state.size());
   std::memcpy(copy.get_data(), state.data(), state.size());
+  const auto former_history =
+      StateView(copy.get_bytes()).copy_record<OrderHistoryRecord>();
   std::vector<Repetition> rebuilt;
   std::vector<Repetition> ignored;
   std::vector<std::uint32_t> sequences;
@@ -146,7 +154,10 @@ RepetitionVerdict check_repetitions(const PlantModel& model, ObjectIndex source,
     verdict.first_id = first.id;
     return verdict;
   };
-  if (weigh_attributes(rebuilt) == Evidence::kRepeated)
+  const Evidence rebuilt_evidence = weigh_attributes(rebuilt);
+  if (rebuilt_evidence == Evidence::kRepeated ||
+      (rebuilt_evidence == Evidence::kNone &&
+       begins_cycle(former_history, rebuilt)))
     return report_doubt(RepetitionVerdict::kLooksRepeated, rebuilt);
   const auto history =
       StateView(copy.get_bytes()).copy_record<OrderHistoryRecord>();
@@ -155,7 +166,7 @@ RepetitionVerdict check_repetitions(const PlantModel& model, ObjectIndex source,
   const Evidence evidence = weigh_attributes(ignored);
   if (evidence == Evidence::kNew ||
       (evidence == Evidence::kNone && !ignored.empty() &&
-       is_near_usual_limit(history)))
+       history.max_received_sequence <= kWrappingSequences.back()))
     return report_doubt(RepetitionVerdict::kLooksNew, ignored);
   return verdict;
 }

@@ -15,7 +15,7 @@ namespace twinwarp::plant {
 struct RepetitionVerdict {
   enum Doubt : std::uint32_t {
     kNone,
-    // They would be built again, but have the attributes of the ended orders.
+    // They would be built again, but may repeat the ended orders.
     kLooksRepeated,
     // They would be ignored, but may be the next cycle.
     kLooksNew,

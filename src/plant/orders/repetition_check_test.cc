@@ -1,6 +1,5 @@
 #include "plant/orders/repetition_check.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "plant/inventory/placement.h"
@@ -81,8 +80,10 @@ TEST_F(RepetitionCheckTest, AttributesTellAResentPageFromTheNextCycle) {
   EXPECT_EQ(verdict.doubt, Doubt::kLooksRepeated);
   EXPECT_EQ(verdict.doubtful_count, 1000);
   EXPECT_EQ(check_jobs(create_jobs(0, 1000, 2)).doubt, Doubt::kNone);
-  // A few new orders may have the former attributes by chance.
-  EXPECT_EQ(check_jobs(create_jobs(0, 3, 1)).doubt, Doubt::kNone);
+  EXPECT_EQ(check_jobs(create_jobs(0, 3, 1)).doubt, Doubt::kLooksRepeated);
+  // Within a cycle, a few new orders may have the former attributes by chance.
+  ASSERT_EQ(build_jobs(create_jobs(0, 1000, 2)), 1000);
+  EXPECT_EQ(check_jobs(create_jobs(1000, 1003, 1)).doubt, Doubt::kNone);
 }
 
 TEST_F(RepetitionCheckTest, RetryOfTheNextCycleIsARepetition) {
@@ -109,7 +110,8 @@ TEST_P(AnyModulusTest, OtherAttributesNeedAStatedCycle) {
   const int modulus = GetParam();
   ASSERT_EQ(build_cycle(modulus, 1), modulus);
   EXPECT_EQ(check_jobs(create_jobs(0, 100, 1)).doubt, Doubt::kNone);
-  EXPECT_EQ(check_jobs(create_jobs(0, 100, 0)).repeated_count, 100);
+  EXPECT_EQ(check_jobs(create_jobs(0, 100, 1)).repeated_count, 100);
+  EXPECT_EQ(check_jobs(create_jobs(0, 100, 0)).doubt, Doubt::kLooksNew);
   const RepetitionVerdict verdict = check_jobs(create_jobs(0, 100, 2));
   EXPECT_EQ(verdict.doubt, Doubt::kLooksNew);
   EXPECT_EQ(verdict.cycle_index, 0);
@@ -136,6 +138,7 @@ TEST_F(RepetitionCheckTest, SequenceKeepsWrappingAfterANearbyHigherValue) {
   ASSERT_EQ(build_cycle(10000, 0), 10000);
   ASSERT_EQ(build_cycle(1000, 0), 1000);
   ASSERT_EQ(build_jobs(create_jobs(10050, 10051, 0)), 1);
+  EXPECT_EQ(check_jobs(create_jobs(1000, 2000, 0)).doubt, Doubt::kNone);
   EXPECT_EQ(build_jobs(create_jobs(1000, 2000, 0)), 1000);
 }
 
@@ -248,13 +251,20 @@ TEST(ReusedJobNumberTest, DepartureOfTheLastCycleCompletesNoOrder) {
   }
 }
 
-// Known issue: A resent page of job numbers without attributes is built again.
 TEST_F(RepetitionCheckTest, PlanThatEndsAtALimitIsResentInSeveralRequests) {
   ASSERT_EQ(build_cycle(10000, 0), 10000);
-  const bool is_refused =
-      check_jobs(create_jobs(0, 1000, 0)).doubt != Doubt::kNone;
-  const int rebuilt_count = is_refused ? 0 : build_cycle(10000, 0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(rebuilt_count, 0), "rebuilt_count");
+  EXPECT_EQ(check_jobs(create_jobs(0, 1000, 0)).doubt, Doubt::kLooksRepeated);
+  EXPECT_EQ(build_cycle(10000, 0, 0), 0);
+}
+
+TEST_F(RepetitionCheckTest, RequestAcrossTheLimitNeedsNoAttributes) {
+  ASSERT_EQ(build_cycle(10000, 0), 10000);
+  nlohmann::json orders = create_jobs(9999, 10000, 0);
+  for (const nlohmann::json& order : create_jobs(0, 1000, 0))
+    orders.push_back(order);
+  ASSERT_EQ(check_jobs(orders).doubt, Doubt::kNone);
+  ASSERT_EQ(build_jobs(orders), 1000);
+  EXPECT_EQ(check_jobs(create_jobs(1000, 2000, 0)).doubt, Doubt::kNone);
 }
 
 }  // namespace

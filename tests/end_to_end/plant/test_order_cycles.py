@@ -34,10 +34,11 @@ def test_ambiguous_job_numbers_need_their_cycle(start_cluster):
         return api.get_json("/v1/orders")["orders"]
 
     build_jobs(create_jobs(256, "suv"))
-    body = {"orders": create_jobs(20, "suv")}
+    body = {"orders": create_jobs(256, "suv")[-20:]}
     assert api.send_request("POST", "/v1/orders", body).json["repeated_count"] == 20
-    with pytest.raises(ApiError, match="sequence_cycle=0 to repeat.* or 1 for new"):
-        client.submit_orders(create_jobs(20, "van"))
+    for variant in ("suv", "van"):
+        with pytest.raises(ApiError, match="sequence_cycle=0 to repeat.* or 1 for new"):
+            client.submit_orders(create_jobs(20, variant))
     with pytest.raises(ApiError, match="for all orders of a request, or for none"):
         client.submit_orders(
             create_jobs(1, "van", sequence_cycle=1) + create_jobs(2, "van")[1:]
