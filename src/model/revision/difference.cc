@@ -5,6 +5,7 @@
 #include <map>
 #include <utility>
 
+#include "base/status.h"
 #include "plant/file/file_section.h"
 #include "plant/numbering.pb.h"
 
@@ -82,12 +83,47 @@ std::vector<std::string_view> sort_by_index(
   return sorted;
 }
 
+std::size_t count_differences(json from, const json& to) {
+  from["name"] = to["name"];
+  PlantDifference difference;
+  compare_entries("", std::move(from), to, difference);
+  return difference.count;
+}
+
+// Compares `from` and `to`, which have one index. If the "renamed_from" that
+// has taken effect for `from` is the name of `namesake` by now, the same field
+// can also ask for a second rename.
+absl::Status compare_repeatable_rename(std::string_view kind, const json& from,
+                                       const json& to, const json& namesake,
+                                       PlantDifference& difference) {
+  if (to.is_null() || from["name"] != to["name"]) return absl::OkStatus();
+  if (!to.contains("renamed_from")) {
+    // Once that is stored, the field is unambiguous.
+    add_difference({{"kind", kind},
+                    {"name", to["name"]},
+                    {"change", "changed"},
+                    {"field", "renamed_from"},
+                    {"from", from["renamed_from"]},
+                    {"to", nullptr}},
+                   difference);
+    return absl::OkStatus();
+  }
+  const std::size_t count = count_differences(from, to);
+  if (count == 0 || count < count_differences(namesake, to))
+    return absl::OkStatus();
+  return absl::InvalidArgumentError(fmt::format(
+      "{0} {1}: renamed_from={2} has already taken effect, and another {0} has "
+      "that name now; remove renamed_from to change {1}, or, to rename again, "
+      "first apply the running plant's file without renamed_from",
+      kind, to["name"].dump(), from["renamed_from"].dump()));
+}
+
 }  // namespace
 
-PlantDifference compare_plant_files(const PlantFileParts& current,
-                                    const pb::Numbering& current_numbering,
-                                    const PlantFileParts& edited,
-                                    const pb::Numbering& edited_numbering) {
+absl::StatusOr<PlantDifference> compare_plant_files(
+    const plant::PlantDefinition& definition, const PlantFileParts& current,
+    const pb::Numbering& current_numbering, const PlantFileParts& edited,
+    const pb::Numbering& edited_numbering) {
   PlantDifference difference;
   json from = current.fields;
   json to = edited.fields;
@@ -106,8 +142,10 @@ PlantDifference compare_plant_files(const PlantFileParts& current,
   for (const auto& [name, versions] : calendars) {
     compare_entries("calendar", versions.first, versions.second, difference);
   }
-  const auto compare_sections = [&](std::string_view kind, auto entries,
-                                    auto get_table) {
+  const auto compare_sections =
+      [&](std::string_view kind, auto entries, auto get_table,
+          const plant::NameTable& names,
+          const plant::NameHistory& history) -> absl::Status {
     const pb::Numbering::Table& table = (edited_numbering.*get_table)();
     const std::size_t size = table.index_steps_size() + table.removed_size();
     const auto former =
@@ -118,9 +156,22 @@ PlantDifference compare_plant_files(const PlantFileParts& current,
       compare_entries(kind, plant::parse_json_tree(former[index]),
                       plant::parse_json_tree(next[index]), difference);
     }
+    for (const auto& [index, former_name] : history.declared_renames) {
+      const auto namesake = names.find_index(former_name);
+      if (!namesake || namesake == index) continue;
+      TWINWARP_RETURN_IF_ERROR(compare_repeatable_rename(
+          kind, plant::parse_json_tree(former[index]),
+          plant::parse_json_tree(next[index]),
+          plant::parse_json_tree(former[*namesake]), difference));
+    }
+    return absl::OkStatus();
   };
-  compare_sections("object", &PlantFileParts::objects, &pb::Numbering::objects);
-  compare_sections("sensor", &PlantFileParts::sensors, &pb::Numbering::sensors);
+  TWINWARP_RETURN_IF_ERROR(compare_sections(
+      "object", &PlantFileParts::objects, &pb::Numbering::objects,
+      definition.object_names, definition.object_history));
+  TWINWARP_RETURN_IF_ERROR(compare_sections(
+      "sensor", &PlantFileParts::sensors, &pb::Numbering::sensors,
+      definition.sensor_names, definition.sensor_history));
   return difference;
 }
 

@@ -30,12 +30,13 @@ struct PlantDifference {
   std::set<std::string> ignored_fields;
 };
 
-// Compares the entries that have the same index. The numbering of revision 0 is
-// empty.
-PlantDifference compare_plant_files(const PlantFileParts& current,
-                                    const pb::Numbering& current_numbering,
-                                    const PlantFileParts& edited,
-                                    const pb::Numbering& edited_numbering);
+// Compares the entries that have the same index. `definition` is that of
+// `current`. The numbering of revision 0 is empty. Fails if a "renamed_from"
+// may be either the former one or a second rename.
+absl::StatusOr<PlantDifference> compare_plant_files(
+    const plant::PlantDefinition& definition, const PlantFileParts& current,
+    const pb::Numbering& current_numbering, const PlantFileParts& edited,
+    const pb::Numbering& edited_numbering);
 
 // Returns one line for an entry of PlantDifference.
 std::string format_difference(const nlohmann::json& entry);

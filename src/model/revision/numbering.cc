@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <functional>
 #include <map>
+#include <set>
 #include <vector>
 
 #include "base/status.h"
@@ -131,19 +132,46 @@ class IndexMatcher {
     positions_[index] = position;
   }
 
-  absl::Status match_renamed_entries() {
+  // The field may stay in the file after it has taken effect. It applies again
+  // if another rename takes the entry that has the new name so far.
+  std::set<std::uint32_t> collect_applied_renames() const {
     const auto& applied_renames = current_.history.declared_renames;
+    // By the new name.
+    std::map<std::string_view, std::uint32_t> positions;
+    std::vector<std::string_view> taken_names;
     for (const auto& [position, former_name] :
          edited_.history.declared_renames) {
       const std::string_view name = edited_.names.get_name(position);
-      const auto former_index = current_.names.find_index(former_name);
-      // The field may stay in the file after it has taken effect.
       if (const auto index = current_.names.find_index(name);
-          index &&
-          (!former_index || (applied_renames.contains(*index) &&
-                             applied_renames.at(*index) == former_name))) {
-        continue;
+          index && (!current_.names.find_index(former_name) ||
+                    (applied_renames.contains(*index) &&
+                     applied_renames.at(*index) == former_name))) {
+        positions[name] = position;
+      } else {
+        taken_names.push_back(former_name);
       }
+    }
+    for (std::size_t next = 0; next < taken_names.size(); ++next) {
+      const auto entry = positions.find(taken_names[next]);
+      if (entry == positions.end()) continue;
+      const std::string& former_name =
+          edited_.history.declared_renames.at(entry->second);
+      if (!current_.names.find_index(former_name)) continue;
+      taken_names.push_back(former_name);
+      positions.erase(entry);
+    }
+    std::set<std::uint32_t> result;
+    for (const auto& [name, position] : positions) result.insert(position);
+    return result;
+  }
+
+  absl::Status match_renamed_entries() {
+    const std::set<std::uint32_t> applied_positions = collect_applied_renames();
+    for (const auto& [position, former_name] :
+         edited_.history.declared_renames) {
+      if (applied_positions.contains(position)) continue;
+      const std::string_view name = edited_.names.get_name(position);
+      const auto former_index = current_.names.find_index(former_name);
       if (!former_index || positions_[*former_index] != kUnassigned) {
         return absl::InvalidArgumentError(
             fmt::format(R"({0} "{1}": renamed_from="{2}": {3} {0} {4})", noun_,

@@ -99,8 +99,11 @@ absl::StatusOr<PlantEdit> compute_edit(const ModelSource& source,
       *revised.mutable_numbering(),
       create_numbering(current, *edited, find_declared_lp));
   edited.reset();
-  PlantEdit edit = {compare_plant_files(current_parts, current_numbering,
-                                        edited_parts, revised.numbering())};
+  PlantEdit edit;
+  TWINWARP_ASSIGN_OR_RETURN(
+      edit.difference,
+      compare_plant_files(current, current_parts, current_numbering,
+                          edited_parts, revised.numbering()));
   if (edit.difference.count == 0) return edit;
   revised.set_file(join_plant_file(edited_parts));
   if (needs_definition) {

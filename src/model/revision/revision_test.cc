@@ -153,6 +153,53 @@ TEST(RevisionTest, ARenameKeepsTheStateAndMayStayInTheFile) {
   EXPECT_EQ(find_sensor(*line.plant, "arm.fault", 0), std::nullopt);
 }
 
+// Returns a line of the buffers `names`. Each has its former name, if any.
+nlohmann::json create_renamed_line(
+    const std::vector<std::pair<std::string, std::string>>& names) {
+  nlohmann::json objects = {
+      {{"name", "in"}, {"type", "source"}, {"interval", "1m"}}};
+  for (const auto& [name, former_name] : names) {
+    objects.back()["next"] = name;
+    objects.push_back({{"name", name}, {"type", "buffer"}, {"capacity", 1}});
+    if (!former_name.empty()) objects.back()["renamed_from"] = former_name;
+  }
+  objects.back()["next"] = "out";
+  objects.push_back({{"name", "out"}, {"type", "sink"}});
+  return {{"format", 1}, {"objects", objects}};
+}
+
+TEST(RevisionTest, SecondExchangeOfNamesNeedsAFileWithoutTheFirst) {
+  EditedPlant line(create_renamed_line({{"a", ""}, {"b", ""}}).dump());
+  const auto first_index = line.plant->find_object("a");
+  line.file = create_renamed_line({{"b", "a"}, {"a", "b"}});
+  line.apply_file();
+
+  const nlohmann::json exchange = create_renamed_line({{"a", "b"}, {"b", "a"}});
+  EXPECT_THAT(
+      create_plant_edit(line.source, *line.plant, exchange.dump())
+          .status()
+          .ToString(),
+      HasSubstr(R"(object "b": renamed_from="a" has already taken effect)"));
+  line.file = create_renamed_line({{"b", ""}, {"a", ""}});
+  EXPECT_EQ(line.apply_file().difference.count, 2);
+  line.file = exchange;
+  line.apply_file();
+  EXPECT_EQ(line.plant->find_object("a"), first_index);
+  line.get_entry("a")["capacity"] = 2;
+  EXPECT_EQ(line.apply_file().difference.count, 1);
+}
+
+TEST(RevisionTest, NamesCanShiftTwice) {
+  EditedPlant line(create_renamed_line({{"s1", ""}, {"s2", ""}}).dump());
+  const auto first_index = line.plant->find_object("s1");
+  line.file = create_renamed_line({{"s1", ""}, {"s2", "s1"}, {"s3", "s2"}});
+  line.apply_file();
+  line.file = create_renamed_line(
+      {{"s1", ""}, {"s2", "s1"}, {"s3", "s2"}, {"s4", "s3"}});
+  line.apply_file();
+  EXPECT_EQ(line.plant->find_object("s3"), first_index);
+}
+
 TEST(RevisionTest, RefusesARenameFromAnUnknownName) {
   EditedPlant line = start_line();
   line.get_entry("in").update({{"name", "start"}, {"renamed_from", "inn"}});
