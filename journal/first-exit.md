@@ -11,7 +11,7 @@ must carry what it has left.
 | One rank for each chain of dominators | Chosen. If every path to B passes A, a body that has left B has left A. So n such areas share log2(n + 1) bits, and the result is exact. |
 
 The marks are cleared when a body leaves a strongly connected component of the area graph, so each component has all 16 bits.
-An area that no body can enter twice needs none.
+An area that no body can enter twice needs none. One that gets none [records IDs](bugs/many_looped_areas_count_every_exit.md) instead.
 
 The first plan took the bits from `unit_count`. That lowers a documented limit, and changes stored part totals.
 The previous object needs only 22 of its 32 bits, which gives 10, and the former loop depth gives 6.

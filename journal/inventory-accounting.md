@@ -23,7 +23,11 @@ A [census](inventory.md) set the contents and nothing else, so jobs, debts and o
    So two exchanged IDs cancel, and the output stays that of the counter. A negative debt never stays, since the reported jobs were ahead of the listed bodies.
 4. **A reader** with at least half of its section listed ends its recovery.
 
-All of this precedes the placement by two event depths, because a placement can resume the flow.
+5. **A reader's withdrawal** after an outage is absorbed by the gains since the outage began, like a counter's correction. It also takes parts out of transfers.
+6. **The remaining gains** behind a settled counter are flow errors, since what it has supplied and nobody lists has left. A second message collects them through the listed objects and their repair branches.
+   It ends where the listed bodies outnumber the counter's total. It passes counters in loops, which cannot tell a body from its second pass.
+
+Steps 1 to 4 precede the placement by two event depths, because a placement can resume the flow.
 
 ## Results
 
@@ -41,10 +45,11 @@ an edit of a border. The plant then runs empty, and fails if the output, an area
 
 That is 817 and 285 of 1,080 plants. 21 that had passed now fail: 20 by two to four bodies, and one, with an inventory during an outage of the source's reader, by 35 jobs of an area.
 
+[Steps 5 and 6](bugs/inventory_leaves_area_jobs_wrong.md) took that to 36.
+
 ## Left
 
-- Only an ID connects two positions. The jobs of generated parts that an inventory replaces stay, unless a counter before them has a debt. The gains absorb a correction only by their sign, which can leave one job for each inventory.
-- A reader that returns withdraws the jobs of its surplus parts, even if an inventory during its outage has withdrawn those parts. It cannot withdraw a part in a transfer, so a later inventory
-  also corrects that one again. Areas then lack those jobs.
-- A body's passes through a repair loop are unknown, so gates and areas in a loop can be off by a few.
+- Without a counter before them, the jobs of generated parts that an inventory replaces stay.
+- What passes in an outage of a running plant with readers is an estimate, and an inventory can leave one job of its error.
+- The verdicts of an outage are unknown, and counters and readers in a loop [drift](tracking-oracle.md) without any inventory.
 - Without a common predecessor, or beyond 4,096 links, a move corrects only a shipment.

@@ -349,18 +349,42 @@ TEST(InventoryPropertyTest, JobsEqualTheTruthAfterEdits) {
     check_random_plants(id_origin, Incident::kEdit);
 }
 
-// Known issue: An inventory can leave the jobs of areas wrong.
 TEST(InventoryPropertyTest, JobsEqualTheTruthAfterGeneratedPartsAreReplaced) {
+  for (const Incident incident : {Incident::kStop, Incident::kStopWithOutage})
+    check_random_plants(IdOrigin::kInventory, incident);
+}
+
+TEST(InventoryPropertyTest, ReturningReaderCorrectsNoListedPartAgain) {
+  for (const Incident incident :
+       {Incident::kStopWithOutage, Incident::kInventoryInOutage})
+    check_random_plants(IdOrigin::kSourceReader, incident);
+}
+
+TEST(InventoryPropertyTest, JobsEqualTheTruthInPlantsWithRepairLoops) {
+  for (const std::uint64_t seed : {2, 5, 29, 47}) {
+    for (const IdOrigin id_origin :
+         {IdOrigin::kSourceReader, IdOrigin::kOrders, IdOrigin::kInventory}) {
+      for (const Incident incident :
+           {Incident::kStop, Incident::kInventoryInOutage}) {
+        EXPECT_EQ(InventoryRun(seed, id_origin).find_errors(incident), "")
+            << "seed=" << seed << " id_origin=" << static_cast<int>(id_origin)
+            << " incident=" << static_cast<int>(incident);
+      }
+    }
+  }
+}
+
+// Known issue: An inventory can leave the jobs of areas wrong.
+TEST(InventoryPropertyTest, JobsEqualTheTruthAfterUnreadBodiesAndRepairs) {
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(InventoryRun(12, IdOrigin::kSourceReader)
+                                        .find_errors(Incident::kOutage),
+                                    ""),
+                          "paint=");
   EXPECT_NONFATAL_FAILURE(
       EXPECT_EQ(
-          InventoryRun(0, IdOrigin::kInventory).find_errors(Incident::kStop),
+          InventoryRun(26, IdOrigin::kInventory).find_errors(Incident::kStop),
           ""),
-      "");
-  EXPECT_NONFATAL_FAILURE(
-      EXPECT_EQ(InventoryRun(1, IdOrigin::kSourceReader)
-                    .find_errors(Incident::kInventoryInOutage),
-                ""),
-      "");
+      "output=");
 }
 
 }  // namespace

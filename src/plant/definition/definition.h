@@ -230,6 +230,8 @@ struct Section {
   bool precedes_readers = false;
   // Whether a split before the next gates has branches with and without a gate.
   bool precedes_ungated_branch = false;
+  // Of a gate: whether a part can pass it again.
+  bool is_in_loop = false;
   // Of the first gate in such a branch: whether gates count all parts before
   // the split, the output that leads here, and the split.
   bool is_split_counted = false;
@@ -544,9 +546,11 @@ struct AreaProfile {
   // before it first gets here.
   std::optional<AreaIndex> dominator;
   // Its bit field in ExitMarks, and its rank at that position. Both are 0 if
-  // every exit counts.
+  // every exit counts, or with `records_exits`.
   ExitMarks exit_mask = 0;
   ExitMarks exit_rank = 0;
+  // Its bit field does not fit, so its exits keep a FormerExitRecord instead.
+  bool records_exits = false;
   bool has_station = false;
   // Whether an object without `holds_components` holds parts.
   bool has_bodies = false;
@@ -638,6 +642,8 @@ struct PlantDefinition {
   bool has_body_id_sensors = false;
   // Whether an area has an `exit_mask`.
   bool has_exit_marks = false;
+  // The objects by which parts leave the areas with `records_exits`.
+  std::vector<ObjectIndex> recording_exits;
   // These two are sorted by station.
   std::vector<CalendarCoupling> calendar_couplings;
   std::vector<LaneStation> lane_stations;

@@ -123,6 +123,24 @@ void assign_bit_fields(const std::vector<AreaIndex>& areas,
   }
 }
 
+// Sets AreaProfile::records_exits for those of `areas` without a bit field.
+void assign_recording_exits(const std::vector<AreaIndex>& areas,
+                            PlantDefinition& plant) {
+  for (const AreaIndex area : areas) {
+    AreaProfile& profile = plant.area_profiles[area];
+    profile.records_exits = profile.exit_mask == 0;
+  }
+  for (ObjectIndex index = 0; index < plant.objects.size(); ++index) {
+    const ObjectDefinition& object = plant.objects[index];
+    if (plant.area_profiles[object.area].records_exits &&
+        (object.type == ObjectType::kSink ||
+         std::ranges::any_of(object.outputs, [](const Link& link) -> bool {
+           return link.crosses_areas;
+         })))
+      plant.recording_exits.push_back(index);
+  }
+}
+
 }  // namespace
 
 void assign_exit_marks(PlantDefinition& plant) {
@@ -146,6 +164,7 @@ void assign_exit_marks(PlantDefinition& plant) {
       areas.begin(), areas.end(),
       [&](AreaIndex area) -> bool { return has_main_flow[area]; });
   assign_bit_fields(areas, plant);
+  assign_recording_exits(areas, plant);
 }
 
 }  // namespace twinwarp::plant

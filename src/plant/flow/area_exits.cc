@@ -7,6 +7,9 @@
 namespace twinwarp::plant {
 namespace {
 
+// A part that gets another ID in the loop leaves its FormerExitRecord behind.
+constexpr std::size_t kMaxFormerExitCount = 4096;
+
 // Returns the first exits and shipments, without the AreaJobsRecord.
 std::int64_t count_first_exits(const ObjectDefinition& object,
                                const StateView& state) {
@@ -19,11 +22,23 @@ std::int64_t count_first_exits(const ObjectDefinition& object,
   return count - state.copy_record<RepeatedExitRecord>().count;
 }
 
-bool is_repeated_exit(const Step& step, ExitMarks marks) {
+// Informs the exits of the object's area, or with `is_erased`, of its loop.
+void send_former_exit(Step& step, const PartId& id, bool is_erased) {
   const PlantDefinition& plant = step.get_plant();
-  const ObjectDefinition& object = step.get_object();
-  return plant.area_profiles[object.area].has_exit_mark(marks) &&
-         plant.counts_in_area(object);
+  const AreaIndex own_area = step.get_object().area;
+  for (const ObjectIndex exit : plant.recording_exits) {
+    const AreaIndex area = plant.objects[exit].area;
+    const bool is_affected = is_erased ? plant.area_profiles[area].loop ==
+                                             plant.area_profiles[own_area].loop
+                                       : area == own_area;
+    // An inventory may withdraw thousands of parts in one instant.
+    if (!is_affected || step.get_send_count() >= kMaxSendsPerInstant / 2)
+      continue;
+    step.send_message(exit, 0,
+                      {.kind = MessageKind::kFormerExit,
+                       .flag = is_erased,
+                       .part = {.id = id}});
+  }
 }
 
 // If a repeated exit made up for a withdrawn job, the area's total would fall.
@@ -40,22 +55,54 @@ void defer_withdrawn_jobs(Step& step, ObjectIndex receiver) {
 
 }  // namespace
 
-void count_repeated_exit(Step& step, ExitMarks marks) {
-  if (is_repeated_exit(step, marks))
+bool is_repeated_exit(const Step& step, const Slot& slot) {
+  const PlantDefinition& plant = step.get_plant();
+  const ObjectDefinition& object = step.get_object();
+  const AreaProfile& area = plant.area_profiles[object.area];
+  return (area.records_exits
+              ? step.get_view().find_record_by_id<FormerExitRecord>(
+                    slot.part.id) != nullptr
+              : area.has_exit_mark(slot.get_exit_marks())) &&
+         plant.counts_in_area(object);
+}
+
+void count_repeated_exit(Step& step, const Slot& slot) {
+  if (is_repeated_exit(step, slot))
     ++step.upsert_record<RepeatedExitRecord>().count;
+}
+
+void erase_former_exits(Step& step, const PartId& id) {
+  send_former_exit(step, id, /*is_erased=*/true);
+}
+
+void update_former_exit(Step& step, const PartId& id, bool is_erased) {
+  const StateView state = step.get_view();
+  if (const auto* const record =
+          state.find_record_by_id<FormerExitRecord>(id)) {
+    if (is_erased) step.erase_record(record);
+  } else if (!is_erased) {
+    if (state.count_records<FormerExitRecord>() == kMaxFormerExitCount)
+      step.erase_record(state.find_record<FormerExitRecord>());
+    step.append_record(FormerExitRecord{id});
+  }
 }
 
 void record_area_exit(Step& step, std::uint32_t position,
                       ObjectIndex receiver) {
-  ExitMarks marks = step.get_slot(position).get_exit_marks();
-  count_repeated_exit(step, marks);
-  if (is_repeated_exit(step, marks)) defer_withdrawn_jobs(step, receiver);
+  const Slot slot = step.get_slot(position);
+  ExitMarks marks = slot.get_exit_marks();
+  count_repeated_exit(step, slot);
+  if (is_repeated_exit(step, slot)) defer_withdrawn_jobs(step, receiver);
   const PlantDefinition& plant = step.get_plant();
   const AreaProfile& area = plant.area_profiles[step.get_object().area];
-  if (plant.counts_in_area(step.get_object()))
-    marks = area.add_exit_mark(marks);
-  if (area.loop != plant.area_profiles[plant.objects[receiver].area].loop)
+  if (area.loop != plant.area_profiles[plant.objects[receiver].area].loop) {
     marks = 0;
+    erase_former_exits(step, slot.part.id);
+  } else if (plant.counts_in_area(step.get_object())) {
+    marks = area.add_exit_mark(marks);
+    if (area.records_exits)
+      send_former_exit(step, slot.part.id, /*is_erased=*/false);
+  }
   step.modify_slot(position).set_exit_marks(marks);
 }
 

@@ -1,14 +1,23 @@
 #pragma once
 
 // A part is a job of an area at its first exit from it. Its ExitMarks identify
-// the later exits, which RepeatedExitRecord counts.
+// the later exits, which RepeatedExitRecord counts. An area for which the marks
+// have no bits left records the part's ID instead.
 
 #include "plant/state/step.h"
 
 namespace twinwarp::plant {
 
-// Called when a part with `marks` ships, or leaves the object's area.
-void count_repeated_exit(Step& step, ExitMarks marks);
+// Whether the part in `slot` has left the object's area before.
+bool is_repeated_exit(const Step& step, const Slot& slot);
+
+// Called when the part in `slot` ships, or leaves the object's area.
+void count_repeated_exit(Step& step, const Slot& slot);
+
+// Called when the part `id` leaves the plant, or the loop of the object's area.
+void erase_former_exits(Step& step, const PartId& id);
+// Handles MessageKind::kFormerExit.
+void update_former_exit(Step& step, const PartId& id, bool is_erased);
 
 // Calls count_repeated_exit for the part at `position`, and gives it the marks
 // with which it arrives at `receiver`.

@@ -47,6 +47,8 @@ void receive_part(AnyStep auto& step, const Event& event,
       [[unlikely]] {
     // Passing a copy keeps `arrival` in registers.
     Slot announced = arrival;
+    if (step.get_plant().has_exit_marks)
+      erase_transit_marks(step, announced.part.id);
     apply_announcement(step, announced);
     if (announced.part.id == PartId{})
       return discard_withdrawn_arrival(step, announced.part, event.send_time);

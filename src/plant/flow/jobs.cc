@@ -37,6 +37,8 @@ std::uint8_t draw_attribute(Step& step, Purpose purpose,
 // Forgets a part that no longer exists on its own.
 void discard_part(Step& step, Part part, DepartureReason reason) {
   return_carrier(step, part);
+  if (!step.get_plant().recording_exits.empty()) [[unlikely]]
+    erase_former_exits(step, part.id);
   if (is_presence_recorded(step, part.id))
     report_departure(step, part.id, reason);
   if (step.get_core().has_tracking_flag(kLogsExits)) [[unlikely]]
@@ -52,6 +54,8 @@ void retire_part(Step& step, const Slot& slot, DepartureReason reason) {
   const bool is_shipped = reason == DepartureReason::kShipped;
   if (is_shipped && step.get_view().copy_record<RecallRecord>().count > 0) {
     --step.upsert_record<RecallRecord>().count;
+    // This shipment would not have been a job of the area.
+    if (is_repeated_exit(step, slot)) withdraw_area_jobs(step, 1);
     step.upsert_record<WithdrawalRecord>().unit_count += part.unit_count;
     return discard_part(step, part, reason);
   }
@@ -59,7 +63,7 @@ void retire_part(Step& step, const Slot& slot, DepartureReason reason) {
   (is_shipped ? totals.shipped_units : totals.scrapped_units) +=
       part.unit_count;
   ++(is_shipped ? totals.shipped_count : totals.scrapped_count);
-  if (is_shipped) count_repeated_exit(step, slot.get_exit_marks());
+  if (is_shipped) count_repeated_exit(step, slot);
   discard_part(step, part, reason);
 }
 

@@ -128,6 +128,8 @@ void dispatch_message(Step& step, const Event& event, const Message& message) {
     case MessageKind::kAreaJobs:
       return withdraw_area_jobs(step,
                                 event.payload.decode<AreaJobsMessage>().count);
+    case MessageKind::kFormerExit:
+      return update_former_exit(step, message.part.id, message.flag);
     case MessageKind::kExitLogRequest:
       return step.set_tracking_flag(kLogsExits, true);
     case MessageKind::kSupplyQuery:
@@ -186,13 +188,10 @@ void handle_reading(const PlantModel& model, const Reading& reading,
   if (step.get_send_count() > kMaxSendsPerInstant / 2) {
     return record_discrepancy(step, Discrepancy::kExcessReadings);
   }
-  if (is_parameter) {
-    apply_parameter_reading(step, reading);
-  } else if (!apply_reading(step, reading)) {
-    return;
-  }
+  if (is_parameter) apply_parameter_reading(step, reading);
+  const bool can_advance = is_parameter || apply_reading(step, reading);
   resume_counter_settlement(step, reading.sensor);
-  advance_object(step);
+  if (can_advance) advance_object(step);
 }
 
 bool is_stale_timer(const Event& event, MessageKind kind, const Core& core) {

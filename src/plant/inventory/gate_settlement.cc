@@ -6,6 +6,9 @@
 #include <vector>
 
 #include "plant/definition/flow_graph.h"
+#include "plant/definition/parameters.h"
+#include "plant/flow/area_exits.h"
+#include "plant/inventory/placement.h"
 #include "plant/tracking/contents.h"
 #include "plant/tracking/gates.h"
 #include "plant/tracking/missed_reads.h"
@@ -75,19 +78,35 @@ void correct_departures(Step& step, std::size_t output, std::int64_t count) {
   jobs = {jobs.count + count, departed};
 }
 
+// The gains of a side branch count where it returns.
+void collect_branch_gains(Step& step, FlowCorrectionMessage message) {
+  const ObjectDefinition& object = step.get_object();
+  message.count = message.marked_count = 0;
+  for (const Link& link : object.outputs) {
+    if (!object.is_in_side_branch &&
+        step.get_plant().objects[link.peer].is_in_side_branch &&
+        is_body_link(object, link))
+      step.send_message(link.peer, 0, message);
+  }
+}
+
 // Divides message.count evenly among the outputs of the main flow.
 void forward_flow_correction(Step& step, FlowCorrectionMessage message) {
   std::int64_t count = message.count;
-  if (count == 0) return;
-  if (step.has_type(ObjectType::kSink)) return recall_shipments(step, count);
-  uncount_completions(step, count);
   const ObjectDefinition& object = step.get_object();
+  const bool is_sink = step.has_type(ObjectType::kSink);
+  if (message.marked_count != 0 && !object.is_in_side_branch &&
+      (is_sink || object.outputs[0].crosses_areas))
+    withdraw_area_jobs(step, std::exchange(message.marked_count, 0));
+  if (is_sink && count != 0) recall_shipments(step, count);
   std::vector<std::size_t> outputs;
   for (std::size_t output = 0; output < object.count_regular_outputs();
        ++output) {
     const ObjectDefinition& peer =
         step.get_plant().objects[object.outputs[output].peer];
-    if (can_forward_correction(object, peer, false) &&
+    const bool is_return = object.is_in_side_branch && !peer.is_in_side_branch;
+    if ((can_forward_correction(object, peer, false) ||
+         (is_return && message.collects_gains)) &&
         (object.is_in_side_branch || !peer.is_in_side_branch))
       outputs.push_back(output);
   }
@@ -95,10 +114,11 @@ void forward_flow_correction(Step& step, FlowCorrectionMessage message) {
   for (const std::size_t output : outputs) {
     message.count = count / output_count--;
     count -= message.count;
-    if (message.count == 0) continue;
-    correct_departures(step, output, message.count);
-    if (is_body_link(object, object.outputs[output]))
+    if (message.count != 0) correct_departures(step, output, message.count);
+    if ((message.count != 0 || message.collects_gains) &&
+        is_body_link(object, object.outputs[output]))
       step.send_message(object.outputs[output].peer, 0, message);
+    message.marked_count = 0;
   }
 }
 
@@ -112,16 +132,54 @@ void end_reader_recovery(Step& step) {
   outage = {.first_clock = outage.first_clock};
 }
 
+void append_census_gain(Step& step, const CensusGainRecord& record) {
+  if (step.get_view().count_records<CensusGainRecord>() == kMaxCensusGainCount)
+    step.erase_record(step.get_view().find_record<CensusGainRecord>());
+  step.append_record(record);
+}
+
 // Clears `count` of the counter's debt, and corrects the jobs behind it.
-void convert_debt_to_flow(Step& step, std::int64_t count, Time census_time) {
+void convert_debt_to_flow(Step& step, std::int64_t count, Time census_time,
+                          GateCensusRecord& census) {
   if (count == 0) return;
-  forward_flow_correction(step, {.count = count, .census_time = census_time});
   step.erase_all_records<CounterLagRecord>();
+  if (step.get_object().section.is_in_loop) {
+    // The jobs that the gain does not confirm are repeated passes.
+    step.upsert_record<GateRecord>(kCompletionGate).written_off_count += count;
+    count = std::clamp(count, std::min<std::int64_t>(census.gain, 0),
+                       std::max<std::int64_t>(census.gain, 0));
+    census.gain -= count;
+    if (count == 0) return;
+  } else {
+    uncount_completions(step, count);
+  }
+  forward_flow_correction(step, {.count = count, .census_time = census_time});
+  // A reader that returns must not withdraw those parts again.
+  append_census_gain(step, {census_time, -count});
+}
+
+// Sends the first FlowCorrectionMessage with `collects_gains`.
+void start_gain_collection(Step& step, Time census_time) {
+  // The sightings have determined the flows better than its repeated passes do.
+  if (step.get_object().section.is_in_loop && has_directory(step)) return;
+  const auto gate = step.get_view().copy_record<GateRecord>(kCompletionGate);
+  FlowCorrectionMessage message = {
+      .collects_gains = true,
+      .supplied_count = static_cast<std::uint32_t>(
+          std::clamp<std::int64_t>(gate.sensor_count, 0, UINT32_MAX)),
+      .census_time = census_time};
+  if (const auto* const listing = step.get_view().find_record<ListingRecord>();
+      listing != nullptr && !step.get_object().section.is_in_loop) {
+    message.count -=
+        std::exchange(step.modify_record(listing).counted_count, 0);
+  }
+  collect_branch_gains(step, message);
+  forward_flow_correction(step, message);
 }
 
 // Keeps the debt that the unlisted slots may explain, or the jobs since the
 // census.
-void settle_counter_debt(Step& step, const GateCensusRecord& census) {
+void settle_counter_debt(Step& step, GateCensusRecord census) {
   step.erase_record(
       step.get_view().find_record<GateCensusRecord>(kCompletionGate));
   const auto gate = step.get_view().copy_record<GateRecord>(kCompletionGate);
@@ -140,7 +198,34 @@ void settle_counter_debt(Step& step, const GateCensusRecord& census) {
           debt - census.gain - census.finished_count - later_count, 0,
           unlisted_count);
   convert_debt_to_flow(step, debt - std::clamp(debt, min_debt, max_debt),
-                       census.first_time);
+                       census.first_time, census);
+  start_gain_collection(step, census.first_time);
+}
+
+// What a counter has supplied and an inventory has not listed has left. Returns
+// whether `message` continues.
+bool collect_gains(Step& step, FlowCorrectionMessage& message) {
+  const ObjectDefinition& object = step.get_object();
+  if (!has_parameter(object, Parameter::kInventory)) return true;
+  const StateView state = step.get_view();
+  const auto* const listing = state.find_record<ListingRecord>();
+  const std::size_t part_count = list_part_ids(state).size();
+  // Earlier bodies were in the plant before the counter's first reading.
+  if (listing == nullptr || listing->time < message.census_time ||
+      part_count > message.supplied_count)
+    return false;
+  message.supplied_count -= part_count;
+  const ListingRecord former = std::exchange(
+      step.modify_record(listing), {.time = listing->time, .is_collected = 1});
+  message.marked_count += former.marked_count;
+  if (former.is_collected == 0) collect_branch_gains(step, message);
+  for (const CensusGainRecord& record :
+       extract_records<CensusGainRecord>(step, [&](const auto& other) {
+         return other.time >= message.census_time;
+       }))
+    message.count += record.count;
+  return former.is_collected == 0 || message.count != 0 ||
+         message.marked_count != 0;
 }
 
 void settle_counter(Step& step) {
@@ -148,9 +233,11 @@ void settle_counter(Step& step) {
       step.get_view().find_record<GateCensusRecord>(kCompletionGate);
   if (found == nullptr || found->time != step.get_time()) return;
   GateCensusRecord census = *found;
+  if (census.has_inventory != 0 && count_unlisted_slots(step, census) == 0)
+    step.upsert_record<ListedSectionRecord>();
   // The reported jobs were not those of the bodies that are now before it.
   convert_debt_to_flow(step, std::min<std::int64_t>(get_counter_debt(step), 0),
-                       step.get_time());
+                       step.get_time(), census);
   GateRecord& gate = step.upsert_record<GateRecord>(kCompletionGate);
   const bool is_current = gate.is_closed() && gate.sampling_interval == 0;
   // The sensor has lost the jobs of the bodies that have moved past it.
@@ -185,12 +272,7 @@ void settle_reader(Step& step) {
 
 void report_placement(Step& step, bool is_inventory, std::int64_t gain) {
   const ObjectDefinition& object = step.get_object();
-  if (gain != 0) {
-    if (step.get_view().count_records<CensusGainRecord>() ==
-        kMaxCensusGainCount)
-      step.erase_record(step.get_view().find_record<CensusGainRecord>());
-    step.append_record(CensusGainRecord{step.get_time(), gain});
-  }
+  if (gain != 0) append_census_gain(step, {step.get_time(), gain});
   const SectionPlacementMessage boundary = {.is_inventory = is_inventory};
   SectionPlacementMessage message = boundary;
   message.gain = gain;
@@ -260,25 +342,40 @@ void resume_counter_settlement(Step& step, SensorIndex sensor) {
   const auto* const gate = find_closed_gate(state, kCompletionGate);
   if (gate == nullptr || gate->sensor != sensor) return;
   if (const auto* census = state.find_record<GateCensusRecord>(kCompletionGate))
-    settle_counter_debt(step, GateCensusRecord(*census));
+    settle_counter_debt(step, *census);
 }
 
 void handle_flow_correction(Step& step, FlowCorrectionMessage message) {
   const StateView state = step.get_view();
   // A closed gate has its own evidence.
-  if (find_closed_gate(state, kReaderGate) != nullptr ||
-      find_closed_gate(state, kCompletionGate) != nullptr)
+  if (find_closed_gate(state, kReaderGate) != nullptr)
+    return settle_missing_parts(step, message.count);
+  const bool is_closed = find_closed_gate(state, kCompletionGate) != nullptr;
+  uncount_passages(step, message.count);
+  // One in a loop cannot tell a body from its repeated pass.
+  if (is_closed && !step.get_object().section.is_in_loop) return;
+  if (!message.collects_gains) {
+    message.count =
+        absorb_census_gains(step, message.count, message.census_time);
+  } else if (!collect_gains(step, message)) {
     return;
-  state.visit_records<CensusGainRecord>(
-      [&](std::uint32_t, const CensusGainRecord& record) {
-        if (record.time < message.census_time) return;
-        const std::int64_t absorbed_count =
-            std::clamp(-record.count, std::min<std::int64_t>(message.count, 0),
-                       std::max<std::int64_t>(message.count, 0));
-        step.modify_record(&record).count += absorbed_count;
-        message.count -= absorbed_count;
-      });
+  }
+  if (!is_closed) uncount_completions(step, message.count);
   forward_flow_correction(step, message);
+}
+
+std::int64_t absorb_census_gains(Step& step, std::int64_t count,
+                                 Time start_time) {
+  step.get_view().visit_records<CensusGainRecord>(
+      [&](std::uint32_t, const CensusGainRecord& record) {
+        if (record.time < start_time) return;
+        const std::int64_t absorbed_count =
+            std::clamp(-record.count, std::min<std::int64_t>(count, 0),
+                       std::max<std::int64_t>(count, 0));
+        step.modify_record(&record).count += absorbed_count;
+        count -= absorbed_count;
+      });
+  return count;
 }
 
 }  // namespace twinwarp::plant

@@ -87,6 +87,19 @@ struct CensusGainRecord {
   std::int64_t count = 0;
 };
 
+// Of this object's last inventory.
+struct ListingRecord {
+  static constexpr RecordKind kKind = RecordKind{296};
+
+  Time time = kMinTime;
+  // The parts that it has withdrawn, and that an area would not count again.
+  std::int64_t marked_count = 0;
+  // 1 if it has withdrawn a finished part that the counter here has reported.
+  std::uint32_t counted_count = 0;
+  // Whether a FlowCorrectionMessage has collected its gains since.
+  std::uint32_t is_collected = 0;
+};
+
 // On a gate that a census has affected, until it is settled. The key is the
 // GateKind. See plant/inventory/gate_settlement.h.
 struct GateCensusRecord {
@@ -104,6 +117,14 @@ struct GateCensusRecord {
   std::int64_t passed_count = 0;
   std::uint32_t finished_count = 0;
   std::uint32_t has_inventory = 0;
+};
+
+// Accompanies the InTransitRecord with the sent_id `id`, unless `marks` is 0.
+struct TransitMarksRecord {
+  static constexpr RecordKind kKind = RecordKind{297};
+
+  PartId id;
+  std::uint64_t marks = 0;
 };
 
 // The serial numbers that an object skips, because adopted parts have them.
@@ -165,11 +186,15 @@ enum class InventoryStep : std::uint16_t {
 // CensusGainRecords from `census_time` on account for them first.
 struct FlowCorrectionMessage {
   MessageKind kind = MessageKind::kInventory;
-  std::uint8_t reserved = 0;
+  // Each listed object adds its remaining gain, and an unlisted one ends it.
+  bool collects_gains = false;
   InventoryStep purpose = InventoryStep::kFlowCorrection;
-  std::uint32_t more_reserved = 0;
+  // With `collects_gains`: the counted bodies that have come at least this far.
+  std::uint32_t supplied_count = 0;
   std::int64_t count = 0;
   Time census_time = kMinTime;
+  // The collected ListingRecord::marked_count, up to the exit of the area.
+  std::int64_t marked_count = 0;
 };
 
 // To an object on the way of moved bodies. The counts are the bodies that have

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <map>
+#include <optional>
+#include <set>
 #include <vector>
 
 #include "absl/container/inlined_vector.h"
@@ -74,39 +76,90 @@ std::vector<Crossing> list_crossings(const ObjectDefinitions& objects,
 class ExitMarkUpdate {
  public:
   ExitMarkUpdate(const PlantDefinition& plant, ObjectIndex holder,
-                 ObjectIndex receiver, ExitMarks marks)
+                 ObjectIndex receiver, ExitMarks marks,
+                 std::span<const Crossing> crossings)
       : profiles_(plant.area_profiles),
         former_loop_(profiles_[plant.objects[holder].area].loop),
         loop_(profiles_[plant.objects[receiver].area].loop),
         former_marks_(marks),
         marks_(add_dominator_marks(plant, plant.objects[receiver].area,
-                                   former_loop_ == loop_ ? marks : 0)) {}
+                                   former_loop_ == loop_ ? marks : 0)) {
+    for (const auto& [sender, output, sign] : crossings) {
+      const ObjectDefinition& object = plant.objects[sender];
+      if (object.outputs[output].crosses_areas)
+        exits_.emplace(object.area, sign);
+    }
+    // The sink recalls the shipment.
+    if (plant.objects[holder].type == ObjectType::kSink)
+      recalled_area_ = plant.objects[holder].area;
+  }
 
   // Returns whether a Crossing with `sign` out of `area` changes its jobs.
   bool cross_border(AreaIndex area, int sign) {
     const AreaProfile& profile = profiles_[area];
-    if (profile.exit_mask == 0) return true;
-    if (profile.loop == loop_) {
-      marks_ = profile.add_exit_mark(marks_);
-      // The next exit is a repetition instead.
-      if (sign < 0) return false;
-    }
+    // With a FormerExitRecord, the next exit is a repetition instead.
+    if (profile.exit_mask == 0)
+      return sign > 0 || !profile.records_exits || profile.loop != loop_;
+    // Likewise with a mark.
+    if (profile.loop == loop_) marks_ = profile.add_exit_mark(marks_);
     if (std::ranges::count(crossed_areas_, area) > 0) return false;
+    const bool had_counted =
+        area != recalled_area_ &&
+        (exits_.contains({area, -1}) || has_former_mark(area));
+    const bool has_counted =
+        profile.loop == loop_ || exits_.contains({area, 1});
+    if (has_counted - had_counted != sign) return false;
     crossed_areas_.push_back(area);
-    return sign < 0 || profile.loop != former_loop_ ||
-           !profile.has_exit_mark(former_marks_);
+    return true;
+  }
+
+  // Whether the body has counted in `area`, and is now before its loop.
+  bool has_lost_mark(AreaIndex area) const {
+    return former_loop_ != loop_ && has_former_mark(area) &&
+           !exits_.contains({area, -1}) && !exits_.contains({area, 1});
   }
 
   ExitMarks get_marks() const { return marks_; }
 
  private:
+  bool has_former_mark(AreaIndex area) const {
+    return profiles_[area].loop == former_loop_ &&
+           profiles_[area].has_exit_mark(former_marks_);
+  }
+
   const std::vector<AreaProfile>& profiles_;
   const std::uint32_t former_loop_;
   const std::uint32_t loop_;
   const ExitMarks former_marks_;
   ExitMarks marks_;
+  // The areas that the crossings leave, with their signs.
+  std::set<std::pair<AreaIndex, int>> exits_;
+  std::optional<AreaIndex> recalled_area_;
   absl::InlinedVector<AreaIndex, 4> crossed_areas_;
 };
+
+// Returns the exits of areas from `holder` on, as far as its loop extends.
+std::vector<ObjectIndex> list_later_exits(const PlantDefinition& plant,
+                                          ObjectIndex holder) {
+  const auto get_loop = [&](ObjectIndex index) {
+    return plant.area_profiles[plant.objects[index].area].loop;
+  };
+  std::vector<ObjectIndex> exits;
+  ObjectIndex index = holder;
+  for (std::size_t length = 0; length < kMaxPathLength && index != kNoObject &&
+                               get_loop(index) == get_loop(holder);
+       ++length) {
+    const ObjectDefinition& object = plant.objects[index];
+    const ObjectIndex next =
+        object.is_in_side_branch && !object.outputs.empty()
+            ? object.outputs[0].peer
+            : find_main_neighbor(plant.objects, object, false);
+    if (next == kNoObject || plant.objects[next].area != object.area)
+      exits.push_back(index);
+    index = next;
+  }
+  return exits;
+}
 
 // By sender and output.
 using CrossingTotals =
@@ -116,7 +169,14 @@ void add_body_crossings(Step& step, std::span<const Crossing> crossings,
                         Slot& slot, CrossingTotals& totals) {
   const PlantDefinition& plant = step.get_plant();
   ExitMarkUpdate update(plant, slot.get_previous_object(), step.get_index(),
-                        slot.get_exit_marks());
+                        slot.get_exit_marks(), crossings);
+  if (slot.get_exit_marks() != 0 && !crossings.empty()) {
+    for (const ObjectIndex exit :
+         list_later_exits(plant, slot.get_previous_object())) {
+      if (update.has_lost_mark(plant.objects[exit].area))
+        step.send_message(exit, 0, AreaJobsMessage{.count = 1});
+    }
+  }
   for (const auto& [sender, output, sign] : crossings) {
     const ObjectDefinition& object = plant.objects[sender];
     const Link& link = object.outputs[output];

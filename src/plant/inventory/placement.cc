@@ -21,6 +21,7 @@ using Delivery = PlacementRecord::Delivery;
 
 // Keeps a census within kMaxSendsPerInstant.
 constexpr std::uint32_t kMaxCensusPartCount = 65536;
+constexpr std::size_t kMaxBranchLength = 64;
 // The flow resumes this long after a census, so that the state at the time of
 // the request has the requested positions.
 constexpr Duration kPlacementHoldTime = kMillisecond;
@@ -57,17 +58,26 @@ void report_withdrawal(Step& step, const PartId& id) {
     report_departure(step, id, DepartureReason::kWithdrawn);
 }
 
+Slot copy_part_in_transit(const StateView& state, std::uint32_t key,
+                          const InTransitRecord& record) {
+  Slot slot = decode_transit_record(key, record);
+  if (const auto* const marks =
+          state.find_record_by_id<TransitMarksRecord>(record.sent_id))
+    slot.set_exit_marks(marks->marks);
+  return slot;
+}
+
 // Returns a copy of the part `id`, which is Delivery::kAdopted in transit.
 PlacementRecord copy_part(const StateView& state, const PartId& id) {
   PlacementRecord result;
   visit_held_parts(state, [&](const Slot& slot, Holding) {
     if (slot.part.id == id) result = {slot, Delivery::kMoved};
   });
-  state.visit_records<InTransitRecord>(
-      [&](std::uint32_t key, const InTransitRecord& record) {
-        if (record.identity.id == id)
-          result = {decode_transit_record(key, record), Delivery::kAdopted};
-      });
+  state.visit_records<InTransitRecord>([&](std::uint32_t key,
+                                           const InTransitRecord& record) {
+    if (record.identity.id == id)
+      result = {copy_part_in_transit(state, key, record), Delivery::kAdopted};
+  });
   return result;
 }
 
@@ -197,6 +207,34 @@ std::set<std::pair<std::uint64_t, std::uint64_t>> collect_unlisted_ids(
   return ids;
 }
 
+// Returns those of the parts `ids` that have counted as a job of the area in
+// which they are, or to which their side branch returns.
+std::int64_t count_marked_parts(
+    const Step& step,
+    const std::set<std::pair<std::uint64_t, std::uint64_t>>& ids) {
+  const PlantDefinition& plant = step.get_plant();
+  if (!plant.has_exit_marks) return 0;
+  const ObjectDefinition* object = &step.get_object();
+  for (std::size_t length = 0;
+       length < kMaxBranchLength && object->is_in_side_branch &&
+       !object->outputs.empty();
+       ++length)
+    object = &plant.objects[object->outputs[0].peer];
+  std::int64_t count = 0;
+  const auto count_part = [&](const Slot& slot) {
+    if (ids.contains({slot.part.id.high, slot.part.id.low}) &&
+        plant.area_profiles[object->area].has_exit_mark(slot.get_exit_marks()))
+      ++count;
+  };
+  const StateView state = step.get_view();
+  visit_held_parts(state, [&](const Slot& slot, Holding) { count_part(slot); });
+  state.visit_records<InTransitRecord>(
+      [&](std::uint32_t key, const InTransitRecord& record) {
+        count_part(copy_part_in_transit(state, key, record));
+      });
+  return count;
+}
+
 }  // namespace
 
 std::vector<PartId> list_part_ids(const StateView& state) {
@@ -296,6 +334,8 @@ void report_corrections(Step& step) {
         }
       });
   report_move_paths(step, moved_slots);
+  ListingRecord listing = {step.get_time(),
+                           count_marked_parts(step, unlisted_ids)};
   if (step.get_object().has_completion_sensor &&
       state.get_core().part_count > 0 &&
       state.get_slot(0).stage == Stage::kFinished) {
@@ -304,11 +344,13 @@ void report_corrections(Step& step) {
     const bool is_unconfirmed =
         state.copy_record<GateRecord>(kCompletionGate).get_count_difference() >
         0;
-    if (claim != nullptr
-            ? claim->is_removal == 0
-            : is_unconfirmed && unlisted_ids.contains({id.high, id.low}))
+    const bool is_unlisted = unlisted_ids.contains({id.high, id.low});
+    listing.counted_count = is_unlisted && !is_unconfirmed;
+    if (claim != nullptr ? claim->is_removal == 0
+                         : is_unconfirmed && is_unlisted)
       revoke_completion(step);
   }
+  if (is_inventory) step.upsert_record<ListingRecord>() = listing;
   if (has_placements) report_placement(step, is_inventory, gain);
 }
 
@@ -352,6 +394,22 @@ void place_parts(Step& step) {
   if (step.get_core().part_count + step.get_core().granted_count >
       step.get_capacity())
     advance_object(step);
+}
+
+void record_transit_marks(Step& step, const Message& announcement) {
+  const Slot slot = {.part = announcement.part,
+                     .arrival_time = step.get_time(),
+                     .packed_history = announcement.number,
+                     .high_exit_marks = announcement.high_exit_marks};
+  if (slot.get_exit_marks() != 0 &&
+      find_announcement(step.get_view(), slot) != nullptr)
+    step.append_record(TransitMarksRecord{slot.part.id, slot.get_exit_marks()});
+}
+
+void erase_transit_marks(Step& step, PartId sent_id) {
+  if (const auto* const record =
+          step.get_view().find_record_by_id<TransitMarksRecord>(sent_id))
+    step.erase_record(record);
 }
 
 void discard_withdrawn_arrival(Step& step, Part part, Time send_time) {

@@ -31,6 +31,11 @@ void report_corrections(Step& step);
 // change them at one event depth.
 void place_parts(Step& step);
 
+// Called after announce_part, and when that part arrives. A census needs its
+// ExitMarks.
+void record_transit_marks(Step& step, const Message& announcement);
+void erase_transit_marks(Step& step, PartId sent_id);
+
 // Called when a part that was withdrawn in transit reaches its transfer.
 void discard_withdrawn_arrival(Step& step, Part part, Time send_time);
 

@@ -27,6 +27,54 @@ TEST(LoopKpisTest, UpstreamAreasCountARepairedBodyOnce) {
   EXPECT_GT(plant.count_departed("wax"), 250);
 }
 
+// ExitMarks have 16 bits. Each booth's area has two exits.
+TEST(LoopKpisTest, EachOf24ParallelAreasCountsABodyOnce) {
+  constexpr int kBoothCount = 24;
+  // With `area_count` areas from `first_area` on; the other booths share one.
+  const auto count_jobs = [](int first_area, int area_count) {
+    nlohmann::json objects = nlohmann::json::parse(R"([
+        {"name":"in","type":"source","interval":"10m","next":"queue"},
+        {"name":"queue","type":"buffer","capacity":500,"routing":"percentage"},
+        {"name":"check","type":"inspection","cycle_time":"1s","next":"out",
+         "rework":"repair","rework_rate":0.9,"scrap_rate":0.02},
+        {"name":"repair","type":"buffer","capacity":500,"next":"queue"},
+        {"name":"out","type":"sink"}])");
+    for (int index = 0; index < kBoothCount; ++index) {
+      const std::string name = fmt::format("booth-{}", index);
+      const bool has_area =
+          index >= first_area && index < first_area + area_count;
+      objects[1]["next"].push_back(name);
+      objects[1]["shares"][name] = 1;
+      nlohmann::json station = {{"name", name},
+                                {"type", "station"},
+                                {"cycle_time", "1s"},
+                                {"area", has_area ? name : "others"},
+                                {"routing", "round_robin"},
+                                {"next", {"check", name + "-exit"}}};
+      objects.push_back(station);
+      station.update({{"name", name + "-exit"}, {"next", "check"}});
+      station.erase("routing");
+      objects.push_back(station);
+    }
+    TestPlant plant(nlohmann::json{{"format", 1}, {"objects", objects}}.dump());
+    const auto areas = plant.measure_until(1999 * kMinute).areas;
+    std::vector<std::int64_t> counts;
+    for (int index = first_area; index < first_area + area_count; ++index) {
+      const std::string name = fmt::format("booth-{}", index);
+      counts.push_back(
+          areas[plant.get_definition().find_area(name).value()].job_count);
+      EXPECT_EQ(
+          StateView(plant.get_bytes(name)).count_records<FormerExitRecord>(),
+          0);
+    }
+    return counts;
+  };
+  std::vector<std::int64_t> expected = count_jobs(0, kBoothCount / 2);
+  std::ranges::copy(count_jobs(kBoothCount / 2, kBoothCount / 2),
+                    std::back_inserter(expected));
+  EXPECT_EQ(count_jobs(0, kBoothCount), expected);
+}
+
 TEST(LoopKpisTest, StoppedSplitIsDeadlockedOnlyIfItStaysBlocked) {
   for (const char* routing :
        {R"("round_robin")", R"("percentage","shares":{"polish":1,"out":1})"}) {

@@ -26,7 +26,8 @@ LabelFields get_read_fields(const PlantDefinition& plant, const Tiling& tiling,
   const ObjectDefinition& object = plant.objects[index];
   const Parameters& parameters = get_current_parameters(object, state);
   LabelFields fields = 0;
-  if (state.count_records<WatchRecord>() > 0) fields |= kIdField;
+  if (state.count_records<WatchRecord>() > 0 || !plant.recording_exits.empty())
+    fields |= kIdField;
   if (parameters.capacity == 0 && object.can_hold_parts())
     fields |= kAttributeFields;
   // A kRequest has both attributes, but no ID by which to relabel it.

@@ -148,6 +148,8 @@ enum class MessageKind : std::uint8_t {
   kInventory = 100,
   // See AreaJobsMessage.
   kAreaJobs,
+  // Adds the FormerExitRecord of `part`, or with `flag` erases it.
+  kFormerExit,
   // See plant/orders/due_orders.h.
   kExitLogRequest = 110,
   // See plant/resources/crews.cc.

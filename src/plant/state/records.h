@@ -272,6 +272,14 @@ struct RepeatedExitRecord {
   std::int64_t count = 0;
 };
 
+// On each of PlantDefinition::recording_exits: the part `id` has left its area,
+// and is still in the loop. The oldest is first.
+struct FormerExitRecord {
+  static constexpr RecordKind kKind = RecordKind{294};
+
+  PartId id;
+};
+
 // The jobs that this object's area has counted before an edit, and would count
 // again here; negative for those that it would miss. Totals only rise, so later
 // jobs make up for them. The object has the flag kHasWithdrawnJobs.

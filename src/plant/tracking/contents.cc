@@ -1,6 +1,7 @@
 #include "plant/tracking/contents.h"
 
 #include <algorithm>
+#include <vector>
 
 #include "plant/flow/flow.h"
 #include "plant/flow/jobs.h"
@@ -201,7 +202,8 @@ bool is_content_undetermined(const Step& step, GateKind kind) {
   if (object.section.split != kNoObject) return false;
   return object.section.has_level_sensor ||
          object.section.loop_sink != kNoObject ||
-         gate.passed_count < 2 * object.section.capacity ||
+         (gate.passed_count < 2 * object.section.capacity &&
+          state.find_record<ListedSectionRecord>() == nullptr) ||
          (object.section.follows_source_reader && gate.written_off_count <= 0);
 }
 
@@ -211,7 +213,9 @@ bool may_hide_initial_queue(const Step& step) {
     return false;
   const StateView state = step.get_view();
   // Parts waited at the previous count, so the line is only late.
-  if (state.copy_record<CounterPaceRecord>().supplied_count > 1) return false;
+  if (state.copy_record<CounterPaceRecord>().supplied_count > 1 ||
+      state.find_record<ListedSectionRecord>() != nullptr)
+    return false;
   const auto adopted_count = static_cast<std::int64_t>(
       state.copy_record<TotalsRecord>().adopted_units);
   // In overtime, the stations of the section move parts only on evidence.
@@ -297,6 +301,24 @@ std::int64_t withdraw_anonymous_parts(Step& step, std::int64_t max_count) {
     if (is_real_id(step.get_plant(), step.get_slot(position).part.id)) continue;
     withdraw_part(step, position);
     ++count;
+  }
+  return count;
+}
+
+std::int64_t withdraw_anonymous_arrivals(Step& step, std::int64_t max_count) {
+  std::vector<const InTransitRecord*> records;
+  step.get_view().visit_records<InTransitRecord>(
+      [&](std::uint32_t, const InTransitRecord& record) {
+        const PartId& id = record.identity.id;
+        if (id != PartId{} && !is_real_id(step.get_plant(), id))
+          records.push_back(&record);
+      });
+  std::int64_t count = 0;
+  for (; count < max_count && !records.empty(); ++count, records.pop_back()) {
+    const PartId id =
+        std::exchange(step.modify_record(records.back()).identity.id, {});
+    if (is_presence_recorded(step, id))
+      report_departure(step, id, DepartureReason::kWithdrawn);
   }
   return count;
 }

@@ -9,6 +9,14 @@
 
 namespace twinwarp::plant {
 
+// On a counter: an inventory has listed its whole section, so that holds no
+// unknown initial parts.
+struct ListedSectionRecord {
+  static constexpr RecordKind kKind = RecordKind{298};
+
+  std::uint64_t reserved = 0;
+};
+
 // Whether the section before this gate may hold parts that the model lacks.
 bool is_content_undetermined(const Step& step, GateKind kind);
 // Whether the counter here has adopted the parts of a section that the model
@@ -34,6 +42,9 @@ void enter_part(Step& step, PartId id);
 // Withdraws up to `max_count` parts without a real ID, newest first. Returns
 // their number.
 std::int64_t withdraw_anonymous_parts(Step& step, std::int64_t max_count);
+
+// Likewise for the parts that are in transit to this transfer.
+std::int64_t withdraw_anonymous_arrivals(Step& step, std::int64_t max_count);
 
 // Called when evidence withdraws a part from the section here (`count` is 1),
 // or adds one (-1). If a guessed flow is the cause, corrects that flow.

@@ -524,6 +524,17 @@ void find_sink_suppliers(ObjectDefinitions& objects, ObjectIndex sink) {
     objects[sink].section.supply_capacity += objects[index].parameters.capacity;
 }
 
+void mark_looped_gates(ObjectDefinitions& objects) {
+  const std::vector<ObjectIndex> numbers = number_loops(objects, true);
+  for (ObjectIndex index = 0; index < objects.size(); ++index) {
+    ObjectDefinition& object = objects[index];
+    if (!has_gate(object)) continue;
+    object.section.is_in_loop = std::ranges::any_of(
+        object.outputs,
+        [&](const Link& link) { return numbers[link.peer] == numbers[index]; });
+  }
+}
+
 }  // namespace
 
 void find_gate_dependents(PlantDefinition& plant) {
@@ -535,6 +546,7 @@ void find_gate_dependents(PlantDefinition& plant) {
       objects[sensor.object].section = measure_section(plant, sensor.object);
     }
   }
+  mark_looped_gates(objects);
   for (ObjectIndex index = 0; index < objects.size(); ++index) {
     if (!objects[index].is_device()) continue;
     ObjectDefinition& station = objects[objects[index].station];

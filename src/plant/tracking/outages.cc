@@ -54,6 +54,8 @@ struct WithdrawalMessage {
   std::int64_t count = 0;
   // With kAdoptionReport: Section::travel_time of the adopting counter.
   Duration travel_time = 0;
+  // With kDownstream: a census from then on may have withdrawn those parts.
+  Time outage_time = kMaxTime;
 };
 
 GateRecord get_reader(const Step& step) {
@@ -261,6 +263,7 @@ void forward_withdrawal(Step& step, WithdrawalMessage message) {
 // Withdraws the parts that are here, and then others downstream.
 void withdraw_arrivals(Step& step, WithdrawalMessage message) {
   uncount_passages(step, message.count);
+  message.count = absorb_census_gains(step, message.count, message.outage_time);
   const auto count_finished_jobs = [&] {
     return step.get_core().part_count > 0 &&
                    step.get_slot(0).stage == Stage::kFinished
@@ -269,6 +272,7 @@ void withdraw_arrivals(Step& step, WithdrawalMessage message) {
   };
   const int finished_count = count_finished_jobs();
   message.count -= withdraw_anonymous_parts(step, message.count);
+  message.count -= withdraw_anonymous_arrivals(step, message.count);
   uncount_completions(step, finished_count - count_finished_jobs());
   forward_withdrawal(step, message);
 }
@@ -294,7 +298,10 @@ void set_unread_count(Step& step, std::int64_t count,
     return;
   if (step.get_object().type != ObjectType::kSource)
     outage.missing_count += surplus;
-  withdraw_arrivals(step, {.count = surplus});
+  withdraw_arrivals(
+      step,
+      {.count = surplus,
+       .outage_time = step.get_view().copy_record<ReleaseTimeRecord>().time});
 }
 
 void apply_reference_count(Step& step, const ReferenceMessage& message) {
@@ -389,6 +396,7 @@ void handle_reference_count(Step& step, ReferenceMessage message) {
 void begin_reader_outage(Step& step) {
   const std::int64_t unread_count = count_unread_bodies(step);
   const bool is_repeated = is_recovering(step, kReaderGate);
+  step.upsert_record<ReleaseTimeRecord>().time = step.get_time();
   OutageRecord& outage = modify_outage(step);
   outage.unread_count = unread_count;
   outage.release_clock = step.get_core().work_clock;
@@ -484,6 +492,11 @@ void clear_settled_difference(Step& step) {
   if (get_outage(step).has_difference &&
       find_outage_difference(step).value_or(0) == 0)
     modify_outage(step).has_difference = false;
+}
+
+void settle_missing_parts(Step& step, std::int64_t count) {
+  if (is_recovering(step, kReaderGate))
+    modify_outage(step).missing_count -= count;
 }
 
 bool has_settled_gate(const Step& step) {

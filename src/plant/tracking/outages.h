@@ -25,6 +25,13 @@ struct ReferenceMessage {
   std::int64_t count = 0;
 };
 
+// When the last outage of this object's reader began.
+struct ReleaseTimeRecord {
+  static constexpr RecordKind kKind = RecordKind{295};
+
+  Time time = kMaxTime;
+};
+
 // Whether a source with a reader has supplied `id` without reading it.
 inline bool is_unread_id(const PartId& id) {
   return id.is_generated() && id.get_serial_number() >= kUnreadSerialOffset;
@@ -58,6 +65,10 @@ std::optional<std::int64_t> find_outage_difference(const Step& step);
 void confirm_sequence(Step& step, bool has_passed_early);
 // Called after each match.
 void clear_settled_difference(Step& step);
+
+// A census has revoked `count` arrivals at this closed reader, which has made
+// its own correction; see OutageRecord::missing_count.
+void settle_missing_parts(Step& step, std::int64_t count);
 
 // Whether this object has a closed gate, and no debt beyond one part.
 bool has_settled_gate(const Step& step);

@@ -6,6 +6,7 @@
 #include "plant/definition/sensor_values.h"
 #include "plant/flow/flow.h"
 #include "plant/flow/jobs.h"
+#include "plant/inventory/placement.h"
 #include "plant/tracking/contents.h"
 #include "plant/tracking/directory.h"
 #include "plant/tracking/discrepancies.h"
@@ -836,7 +837,8 @@ void handle_tracking_message(Step& step, const Event& event,
     case MessageKind::kClaimReply:
       return handle_claim_reply(step, message);
     case MessageKind::kAnnouncement:
-      return announce_part(step, event, message);
+      announce_part(step, event, message);
+      return record_transit_marks(step, message);
     case MessageKind::kTrackingTimer:
       return check_gate_timeouts(step);
     case MessageKind::kPacing:

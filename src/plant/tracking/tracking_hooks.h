@@ -51,6 +51,14 @@ void erase_outdated_neighbors(Step& step);
 void revise_observations(Step& step, const ObjectDefinition& former,
                          const Parameters& former_parameters);
 
+// Defined in plant/inventory/gate_settlement.cc.
+
+// `count` of the parts that have arrived did not exist, or if it is negative,
+// that many more did. Returns those that no census since `start_time` has
+// corrected here; see CensusGainRecord.
+std::int64_t absorb_census_gains(Step& step, std::int64_t count,
+                                 Time start_time);
+
 // Defined in plant/tracking/contents.cc.
 
 // Whether a count sensor reports more parts than this object has. Only a search

@@ -1,5 +1,6 @@
 """Small plants and committed requests for the tests of the known issues."""
 
+import json
 import time
 from typing import Any
 
@@ -73,3 +74,9 @@ def get_start_time(api: ApiClient) -> int:
 def list_part_ids(api: ApiClient, name: str) -> list[str]:
     state = api.get_json(f"/v1/objects/{name}")["state"]
     return [part["id"] for part in state["parts"]]
+
+
+def list_departures(api: ApiClient, **query: Any) -> list[JsonObject]:
+    response = api.send_request("GET", "/v1/events", types="departed", **query)
+    events = map(json.loads, response.body.splitlines())
+    return [event for event in events if event["type"] == "departed"]

@@ -1,0 +1,23 @@
+# An inventory left the jobs of areas wrong
+
+- **Found by** `InventoryPropertyTest`: 286 of [1,080 random plants](../inventory-accounting.md#results) were off by over one body, some by over 100.
+- **Causes and fixes,** in the order in which they were measured:
+
+| Cause | Fix | Wrong plants |
+|---|---|---|
+| A returning reader revoked parts that an inventory had withdrawn, and could not withdraw parts in a transfer | The gains absorb its withdrawal, which also takes parts in transit | 235 |
+| A counter's correction did not reach the next reader's balance, which repeated it | It does | 224 |
+| Replacing generated parts kept their jobs | A settled counter collects the gains behind it | 147 |
+| That ignored repair branches, withdrawn parts that had counted at their exit to a repair, and the exit marks of parts in transit | It has all three | 128 |
+| A move into or out of a loop of areas counted by the order of its links, and a recalled shipment cancelled a repeated exit | One comparison of before and after for each area | 111 |
+| A counter in a loop took repeated passes for bodies | It writes off what the gain before it does not confirm | 79 |
+| An inspection's counter never settled after an outage, since its readings take another path | It settles | 70 |
+| A counter adopted "initial" parts after its whole section was listed. A loop's counter overrode readers. | Neither does | 36 |
+
+- **Result.** None of the 1,080 plants fails that passed before. With 240 seeds instead of 60, 1,114 of 4,320 failed before and 133 now; two of those are new, by two jobs each.
+- **Failed.** Clearing an inspection's pending verdicts and a reader's overtaken bodies changed no result. Writing off every debt in a loop lost jobs in four plants that had passed.
+  Letting a loop's counter skip the gains of the other counters there made 150 of 4,320 fail instead of 146.
+- **Tests.** `JobsEqualTheTruthAfterGeneratedPartsAreReplaced`, `ReturningReaderCorrectsNoListedPartAgain` and `JobsEqualTheTruthInPlantsWithRepairLoops`.
+- **Cost.** Model version 6. An inventory takes one more event and 32 bytes for each listed object, and loading a plant one more search for its loops; not measured.
+  If an inventory finds more bodies behind the last counter than the model has, the output pauses until later jobs have made up for them, as it does with known IDs.
+- **Expected failure.** `JobsEqualTheTruthAfterUnreadBodiesAndRepairs`. Of the 36 plants, 27 have a repair loop, and the largest error is 6 bodies.
