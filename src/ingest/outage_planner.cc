@@ -11,8 +11,10 @@ ReadingSet OutagePlanner::take_due_outages(const pb::Directive::Wave& wave,
                                            Time closed_time,
                                            Time max_watermark) {
   std::set<LossId> announced_ids;
-  for (const pb::SourceLoss& loss : wave.losses())
+  for (const pb::SourceLoss& loss : wave.losses()) {
     announced_ids.insert(get_loss_id(loss));
+    lowest_watermark_ = std::min<Time>(lowest_watermark_, loss.watermark());
+  }
   // The source of such a loss holds again, and so covers the time that is not
   // closed.
   const auto is_withdrawn = [&](const Outage& outage) {
@@ -35,6 +37,8 @@ ReadingSet OutagePlanner::take_due_outages(const pb::Directive::Wave& wave,
     new_losses[loss.source()] = &loss;
   }
   plan_outages(new_losses, closed_time, max_watermark);
+  is_first_wave_ = false;
+  stored_outages_.clear();
 
   ReadingSet due;
   const auto take_outage = [&](const Outage& outage) {
@@ -72,7 +76,10 @@ void OutagePlanner::plan_outages(
     // Only an expired hold marks a sensor whose source is unknown.
     const std::string* const source = gate_sources_.find_source(outage.sensor);
     const pb::SourceLoss* const loss = source ? losses.at(*source) : expiry;
-    if (loss == nullptr) continue;
+    if (loss == nullptr ||
+        (is_first_wave_ && is_outage_stored(outage, loss->watermark()))) {
+      continue;
+    }
     if (const auto& areas = loss->areas().names();
         !areas.empty() && context_.model.get_sensor_area &&
         !std::ranges::binary_search(
@@ -85,6 +92,23 @@ void OutagePlanner::plan_outages(
         open_outages_.try_emplace(outage.sensor, planned).first->second;
     if (outage.time < open.reading.time) open = planned;
   }
+}
+
+bool OutagePlanner::is_outage_stored(const Reading& outage, Time watermark) {
+  const auto get_key = [](const Reading& reading) {
+    return std::pair(reading.sensor, reading.value.get_provenance().source_id);
+  };
+  const LpIndex lp = context_.model.get_sensor_lp(outage.sensor);
+  const auto [entry, is_new] = stored_outages_.try_emplace(lp);
+  StoredOutages& times = entry->second;
+  if (is_new) {
+    for (const Reading& reading : get_readings_after(
+             replicas_.find_replica(lp)->tail.readings, lowest_watermark_)) {
+      if (is_outage_reading(reading)) times[get_key(reading)] = reading.time;
+    }
+  }
+  const auto stored = times.find(get_key(outage));
+  return stored != times.end() && stored->second > watermark;
 }
 
 void OutagePlanner::record_reading(const Reading& reading) {

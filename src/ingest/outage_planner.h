@@ -46,9 +46,20 @@ class OutagePlanner {
   void plan_outages(const std::map<std::string, const pb::SourceLoss*>& losses,
                     Time closed_time, Time max_watermark);
 
+  // Whether an earlier epoch has stored `outage`, whose source was lost at
+  // `watermark`.
+  bool is_outage_stored(const Reading& outage, Time watermark);
+
   const NodeContext& context_;
   const GateSources& gate_sources_;
   const ReplicaStore& replicas_;
+  // Until the first wave is planned: the time of the tail's last outage
+  // reading of each sensor and source, for the LPs that have been searched.
+  using StoredOutages = std::map<std::pair<SensorIndex, SourceId>, Time>;
+  std::map<LpIndex, StoredOutages> stored_outages_;
+  // The search starts after this time.
+  Time lowest_watermark_ = kMaxTime;
+  bool is_first_wave_ = true;
   // Those that are planned, until no wave names them and they are not recent.
   std::map<LossId, pb::SourceLoss> losses_;
   // The planned outages that follow the last reading of their sensor.

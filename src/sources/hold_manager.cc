@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <cstdlib>
 #include <optional>
+#include <set>
+#include <string_view>
 #include <utility>
 #include <vector>
 
@@ -53,6 +55,20 @@ void erase_lags_of_ended_holds(pb::ControlState& state) {
                 entries.end());
 }
 
+void erase_old_expiries(Time commit_time, pb::ControlState& state) {
+  auto& expiries = *state.mutable_expiries();
+  if (expiries.empty()) return;
+  std::set<std::string_view> lost_names;
+  for (const pb::SourceStatus& lost : state.lost_sources())
+    lost_names.insert(lost.name());
+  const auto is_old = [&](const pb::SourceLoss& loss) {
+    return loss.watermark() < commit_time ||
+           !lost_names.contains(loss.source());
+  };
+  expiries.erase(std::remove_if(expiries.begin(), expiries.end(), is_old),
+                 expiries.end());
+}
+
 // Keeps the newest kMaxNonHolderCount, of those from `oldest_time` on.
 void erase_old_closes(Time oldest_time, pb::ControlState& state) {
   auto& closes = *state.mutable_source_closes();
@@ -81,6 +97,8 @@ void HoldManager::start_epoch() {
       {state.sources().begin(), state.sources().end()},
       {state.lost_sources().begin(), state.lost_sources().end()},
       proposer_.get_commit_time(), context_.get_running_time());
+  for (const pb::SourceLoss& expiry : state.expiries())
+    sources_.record_loss(expiry, proposer_.get_commit_time());
   for (const pb::SourceClose& close : state.source_closes()) {
     if (close.has_loss())
       sources_.record_loss(close.loss(), proposer_.get_commit_time());
@@ -372,6 +390,12 @@ void HoldManager::supervise_sources(bool is_commit_stalled) {
     const std::vector<std::string> holders = sources_.get_holders();
     write_sources(
         [&](pb::ControlState& state) {
+          for (const auto& [id, loss] : sources_.get_unlogged_losses()) {
+            if (!loss.is_close() &&
+                std::binary_search(state.sources().begin(),
+                                   state.sources().end(), loss.source()))
+              *state.add_expiries() = loss;
+          }
           state.mutable_sources()->Assign(holders.begin(), holders.end());
           state.set_source_version(state.source_version() + 1);
         },
@@ -425,6 +449,7 @@ void HoldManager::write_sources(
           state.add_future_watermarks(hold.future_watermark);
         }
         TWINWARP_CHECK(state.hold_versions_size() == state.sources_size());
+        erase_old_expiries(proposer_.get_commit_time(), state);
         erase_lags_of_ended_holds(state);
         erase_owners_of_ended_holds(state);
         // A watermark from before this time is no longer current. The next

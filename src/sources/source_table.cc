@@ -27,13 +27,6 @@ pb::SourceStatus create_source_status(const std::string& name, Time watermark,
   return status;
 }
 
-pb::SourceLoss create_expiry_loss(const pb::SourceStatus& status) {
-  pb::SourceLoss loss;
-  loss.set_source(status.name());
-  loss.set_watermark(status.watermark());
-  return loss;
-}
-
 }  // namespace
 
 void SourceTable::reset_sources(const std::vector<std::string>& holders,
@@ -60,8 +53,6 @@ void SourceTable::reset_sources(const std::vector<std::string>& holders,
   // The register may have lost the writes that had these versions.
   for (auto& [name, closed] : closed_sources_) closed.source_version = 0;
   lost_sources_ = std::move(lost_sources);
-  for (const pb::SourceStatus& lost : lost_sources_)
-    record_loss(create_expiry_loss(lost), commit_time);
   record_interruption(running_time);
 }
 
@@ -286,8 +277,11 @@ bool SourceTable::expire_holders(Time now, Time running_time) {
     lost_sources_.push_back(
         create_source_status(name, holder.watermark, false,
                              has_wrong_clock ? "wrong_clock" : "expired"));
-    unlogged_losses_[{name, holder.watermark}] =
-        create_expiry_loss(lost_sources_.back());
+    pb::SourceLoss loss;
+    loss.set_source(name);
+    // The commit point may never pass the watermark of a wrong clock.
+    loss.set_watermark(std::min(holder.watermark, now));
+    unlogged_losses_[get_loss_id(loss)] = loss;
     released_sources_.push_back(name);
     has_expired = true;
     entry = erase_holder(entry);

@@ -121,6 +121,39 @@ TEST_F(CloseOutageTest, ANewHoldEndsTheOutageWithAWatermarkBeforeIt) {
   EXPECT_EQ(write_batch(2, batch).value().resends.size(), 1);
 }
 
+TEST_F(CloseOutageTest, ANewEpochRepeatsNoUncommittedOutage) {
+  ScriptedCluster& cluster = start_cluster();
+  send_gate_reading("gateway", send_heartbeat() + 1);
+  const Time watermark = send_heartbeat();
+  // The other source keeps the commit point before that watermark.
+  for (Duration advance = 0; read_source_state() != "expired"; ++advance) {
+    ASSERT_LT(advance, 40);
+    ASSERT_TRUE(write_batch(2, {.source = "other",
+                                .watermark = watermark - kSecond + advance})
+                    .ok());
+    cluster.run_for(kSecond / 2);
+  }
+  cluster.run_for(kSecond / 10);
+  send_gate_reading("gateway", cluster.get_time());
+  cluster.stop_nodes({0});
+  cluster.run_for(3 * kSecond);
+  EXPECT_THAT(list_outage_flags(), ElementsAre(kValue, kOutage, kValue));
+}
+
+TEST_F(CloseOutageTest, ANewEpochRepeatsNoOutageOfAWrongClock) {
+  ScriptedCluster& cluster = start_cluster();
+  send_gate_reading("gateway", send_heartbeat() + 1);
+  ASSERT_TRUE(write_batch(2, {.source = "gateway",
+                              .watermark = cluster.get_time() + kHour})
+                  .ok());
+  cluster.run_for(kMinute);
+  send_gate_reading("gateway", cluster.get_time());
+  cluster.run_for(2 * kMinute);
+  cluster.stop_nodes({0});
+  cluster.run_for(3 * kSecond);
+  EXPECT_THAT(list_outage_flags(), ElementsAre(kValue, kOutage, kValue));
+}
+
 TEST_F(CloseOutageTest, APollerHasNoOutageFromItsSecondPollOn) {
   start_cluster();
   for (int count = 0; count < 3; ++count) poll_gate(15 * kSecond);
