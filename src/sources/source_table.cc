@@ -231,7 +231,12 @@ void SourceTable::record_report(const std::string& source,
     } else if (report.is_unregistered &&
                (non_holders_.size() < kMaxNonHolderCount ||
                 non_holders_.contains(source))) {
-      non_holders_[source] = {report, running_time, running_time};
+      const auto [entry, is_new] = non_holders_.try_emplace(source);
+      const bool is_lost = is_new
+                               ? std::ranges::count(lost_sources_, source,
+                                                    &pb::SourceStatus::name) > 0
+                               : entry->second.is_lost;
+      entry->second = {report, running_time, running_time, is_lost};
     }
     if (const auto entry = non_holders_.find(source);
         entry != non_holders_.end() && entry->second.silence_time) {
@@ -307,9 +312,7 @@ void SourceTable::log_silent_non_holders(Time now, Time running_time) {
         running_time - source.silence_time.value_or(running_time);
     // A lost source that sends its backlog has no reason to pause.
     if (silence <= kCurrentSourceLag ||
-        (silence <= get_max_hold(settings_, name) &&
-         std::ranges::count(lost_sources_, name, &pb::SourceStatus::name) ==
-             0)) {
+        (!source.is_lost && silence <= get_max_hold(settings_, name))) {
       continue;
     }
     source.silence_time.reset();

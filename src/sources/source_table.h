@@ -190,6 +190,7 @@ class SourceTable {
     // The running time from which it counts as silent; empty once that is
     // logged.
     std::optional<Time> silence_time;
+    bool is_lost = false;
   };
   struct ClosedSource {
     Time close_time = 0;
