@@ -34,6 +34,9 @@ constexpr Duration kHedgeDelayPerByte = kMicrosecond;
 // works would have answered it.
 constexpr Duration kOverloadDuration = 5 * kSecond;
 constexpr Duration kOverloadHedgeDelay = 3 * kSecond;
+// Meanwhile the routing is fetched for a request that has waited this long, and
+// at most at this interval. It tells a silent node from an overloaded one.
+constexpr Duration kOverloadRoutingInterval = kSecond;
 // A saturated cluster replaces a silent primary only after 1 s. Before most of
 // that has passed, a copy is only more work for that primary.
 constexpr Duration kSaturatedHedgeDelay = 600 * kMillisecond;
@@ -89,18 +92,34 @@ class ClusterClient::HedgedRequest final : public PendingRequest {
     }
   }
 
-  ~HedgedRequest() override { release_attempts(); }
+  ~HedgedRequest() override {
+    if (is_for_primary_ && done_) client_.primary_requests_.erase(this);
+    release_attempts();
+  }
 
   // Each attempt then goes to the standby of the last one's node. Attempts that
   // have lost run to their end, which keeps their connections and shows that
   // their nodes respond again.
   void start_at_primary(Endpoint primary) {
     is_for_primary_ = true;
+    client_.primary_requests_.insert(this);
     start_attempt(choose_standby(primary), client_.get_standby_delay());
   }
 
   void start_at_endpoint(Endpoint endpoint) {
     start_attempt(client_.choose_endpoint(endpoint), hedge_delay_);
+  }
+
+  // Returns a node to ask for the routing, if the last attempt has been in
+  // progress since `time`.
+  std::optional<Endpoint> find_standby_if_overdue(
+      SteadyClock::time_point time) const {
+    if (attempts_.empty() || attempts_.back().start_time > time) return {};
+    return choose_standby(last_endpoint_);
+  }
+
+  void leave_endpoints(const std::set<Endpoint>& replaced) {
+    if (replaced.contains(last_endpoint_)) schedule_attempt(0);
   }
 
  private:
@@ -187,6 +206,7 @@ class ClusterClient::HedgedRequest final : public PendingRequest {
         SteadyClock::now() + nanoseconds(kOverloadDuration);
     hedge_delay_ = std::max(hedge_delay_, kOverloadHedgeDelay);
     retry_after = std::min(retry_after, kMaxRetryAfter);
+    last_endpoint_ = endpoint;
     schedule_attempt(std::uniform_int_distribution<Duration>(
                          retry_after, retry_after * 5 / 4)(client_.random_),
                      endpoint);
@@ -256,6 +276,7 @@ class ClusterClient::HedgedRequest final : public PendingRequest {
         client_.eject_silent_endpoint(other.endpoint);
     }
     client_.record_epoch(attempt.endpoint, response.ok() ? response->epoch : 0);
+    client_.primary_requests_.erase(this);
     release_attempts();
     timer_token_.reset();
     timer_.cancel();
@@ -416,10 +437,25 @@ void ClusterClient::handle_maintenance_tick() {
       routing_epoch_ == 0 || lower_epoch_count_ > 0 ||
       now > routing_time_ + nanoseconds(kLongRoutingInterval);
   if (is_routing_due && !routing_request_) refresh_routing(choose_endpoint());
+  refresh_routing_in_overload(now);
   maintenance_timer_.expires_after(nanoseconds(kShortRoutingInterval));
   maintenance_timer_.async_wait([this](boost::system::error_code error) {
     if (!error) handle_maintenance_tick();
   });
+}
+
+void ClusterClient::refresh_routing_in_overload(SteadyClock::time_point now) {
+  const SteadyClock::time_point time =
+      now - nanoseconds(kOverloadRoutingInterval);
+  // A request that began in an overload keeps its delay.
+  if (now > overload_end_time_ + nanoseconds(kOverloadHedgeDelay) ||
+      routing_time_ > time || routing_request_) {
+    return;
+  }
+  for (const HedgedRequest* request : primary_requests_) {
+    if (const auto standby = request->find_standby_if_overdue(time))
+      return refresh_routing(*standby);
+  }
 }
 
 void ClusterClient::record_epoch(Endpoint endpoint, std::uint64_t epoch) {
@@ -451,10 +487,15 @@ void ClusterClient::apply_routing(const Routing& routing) {
     return;
   lower_epoch_count_ = 0;
   routing_epoch_ = routing.epoch;
+  // The nodes that have been evicted, or have lost all their primary roles.
+  std::set<Endpoint> replaced(lp_primaries_.begin(), lp_primaries_.end());
   std::vector<Endpoint> node_endpoints;
   for (const Routing::Node& node : routing.nodes) {
     const Endpoint endpoint = add_endpoint(node.url);
-    endpoints_[endpoint].is_active = !node.is_evicted;
+    if (std::exchange(endpoints_[endpoint].is_active, !node.is_evicted) &&
+        node.is_evicted) {
+      replaced.insert(endpoint);
+    }
     endpoints_[endpoint].is_node = true;
     node_endpoints.push_back(endpoint);
   }
@@ -464,7 +505,12 @@ void ClusterClient::apply_routing(const Routing& routing) {
     const Endpoint standby = node_endpoints[routing.lp_standbys[lp]];
     lp_primaries_.push_back(primary);
     if (standby != primary) endpoints_[primary].standby = standby;
+    replaced.erase(primary);
   }
+  for (const Endpoint endpoint : replaced)
+    eject_endpoint(endpoint, kErrorEjectionDuration);
+  for (HedgedRequest* request : primary_requests_)
+    request->leave_endpoints(replaced);
 }
 
 }  // namespace twinwarp

@@ -9,6 +9,7 @@
 #include <memory>
 #include <optional>
 #include <random>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -147,6 +148,7 @@ class ClusterClient {
   void finish_released_attempt(std::list<Attempt>::iterator attempt,
                                const absl::StatusOr<ClientResponse>& response);
   void handle_maintenance_tick();
+  void refresh_routing_in_overload(SteadyClock::time_point now);
   // `endpoint` has sent `epoch` in a response.
   void record_epoch(Endpoint endpoint, std::uint64_t epoch);
   void refresh_routing(Endpoint endpoint);
@@ -157,6 +159,8 @@ class ClusterClient {
   std::vector<EndpointState> endpoints_;
   absl::flat_hash_map<std::string, Endpoint> endpoints_by_url_;
   std::list<Attempt> released_attempts_;
+  // Those of send_to_primary that are undecided.
+  std::set<HedgedRequest*> primary_requests_;
   SensorLps sensor_lps_;
   std::vector<Endpoint> lp_primaries_;
   std::uint64_t routing_epoch_ = 0;

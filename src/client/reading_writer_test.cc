@@ -110,9 +110,11 @@ class ReadingWriterTest : public testing::Test {
     if (request.method() == http::verb::get) {
       json routing = placement;
       for (const MockNode& member : nodes) {
-        routing["nodes"].push_back({{"index", routing["nodes"].size()},
-                                    {"url", member.get_url()},
-                                    {"state", "active"}});
+        const std::size_t index = routing["nodes"].size();
+        routing["nodes"].push_back(
+            {{"index", index},
+             {"url", member.get_url()},
+             {"state", index == evicted_node ? "evicted" : "active"}});
       }
       return ClientResponse{200, routing.dump()};
     }
@@ -169,6 +171,7 @@ class ReadingWriterTest : public testing::Test {
   std::function<int(int node)> choose_status;
   json placement = {
       {"epoch", 2}, {"lp_primaries", {0, 1}}, {"lp_standbys", {1, 0}}};
+  std::optional<std::size_t> evicted_node;
   Duration retry_after = 0;
   bool is_saturated = false;
   std::size_t max_body_bytes = 16 << 20;
@@ -334,6 +337,37 @@ TEST_F(ReadingWriterTest, UnresponsivePrimaryIsBypassed) {
 
   EXPECT_GE(unanswered_count, 1);
   EXPECT_EQ(decided_count, 10);
+}
+
+TEST_F(ReadingWriterTest, AnOverloadedPrimaryIsLeftOnceItIsReplaced) {
+  for (const bool is_evicted : {false, true}) {
+    placement = {
+        {"epoch", 2}, {"lp_primaries", {0, 1}}, {"lp_standbys", {1, 0}}};
+    evicted_node.reset();
+    ClusterClient overloaded_client(io_context,
+                                    {.urls = {nodes.front().get_url()},
+                                     .hedge_delay = kMinute,
+                                     .standby_delay = kMinute});
+    overloaded_client.start_routing({{"s0", 0}, {"s1", 1}});
+    while (overloaded_client.find_primary("s1") == 0) io_context.run_one();
+    retry_after = kSecond;
+    std::vector<int> asked_nodes;
+    choose_status = [&](int node) {
+      asked_nodes.push_back(node);
+      if (asked_nodes.size() == 1) return 503;
+      placement.update({{"epoch", 3}, {"lp_primaries", {0, 0}}});
+      if (is_evicted) evicted_node = 1;
+      return 0;
+    };
+
+    const auto request = overloaded_client.send_to_primary(
+        1, {.method = "POST", .target = "/v1/readings"}, [](const auto&) {});
+    // The periodic refresh of the routing comes after 10 s.
+    for (int step = 0; step < 80 && asked_nodes.size() < 3; ++step)
+      io_context.run_for(std::chrono::milliseconds(100));
+
+    EXPECT_EQ(asked_nodes, (std::vector{1, 1, 0})) << is_evicted;
+  }
 }
 
 TEST_F(ReadingWriterTest, OverloadedPrimaryIsAskedAgainAfterRetryAfter) {
