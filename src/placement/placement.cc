@@ -138,6 +138,24 @@ void place_on_ring(const std::vector<NodeIndex>& active,
   }
 }
 
+// Whether most of the nodes outside the largest zone are not active. Drained
+// nodes are not expected back.
+bool are_small_zones_absent(const pb::Configuration& configuration) {
+  const ZoneMap zones = create_zone_map(configuration);
+  const std::set<NodeIndex>& largest =
+      std::ranges::max_element(zones, {}, [](const auto& zone) {
+        return zone.second.size();
+      })->second;
+  int balance = 0;
+  for (const pb::Member& member : configuration.members()) {
+    if (!largest.contains(member.index()) &&
+        member.state() != pb::Member::DRAINED && !member.is_tiebreaker()) {
+      balance += member.state() == pb::Member::ACTIVE ? 1 : -1;
+    }
+  }
+  return balance < 0;
+}
+
 // Completes next.lps, given their homes. The home backups ignore evictions, so
 // a node that returns gets the LPs whose history it has.
 void place_in_zones(const pb::Configuration& previous,
@@ -158,7 +176,7 @@ void place_in_zones(const pb::Configuration& previous,
     std::ranges::copy(placement.replicas(), std::back_inserter(nodes));
   }
   PlacementPolicy home_policy(next, candidates, replica_count);
-  // Two zones are worth an overload, unless most of one is merely absent.
+  // Two zones are worth an overload, unless the absence of nodes doubles it.
   const std::size_t zone_limit =
       std::min(home_policy.find_zone_limit(), kMaxFaultCount);
   home_policy.select_replicas(zone_limit, groups);
@@ -174,8 +192,11 @@ void place_in_zones(const pb::Configuration& previous,
       std::ranges::copy(previous.lps(lp).replicas(), std::back_inserter(nodes));
   }
   PlacementPolicy policy(next, active, replica_count);
-  policy.select_replicas(std::max(zone_limit, policy.find_zone_limit()),
-                         groups);
+  const std::size_t max_zone_limit =
+      are_small_zones_absent(next) ? replica_count : kMaxFaultCount;
+  policy.select_replicas(
+      std::max(zone_limit, std::min(policy.find_zone_limit(), max_zone_limit)),
+      groups);
   assign_primaries(groups);
   for (int lp = 0; lp < next.lps_size(); ++lp) {
     next.mutable_lps(lp)->mutable_replicas()->Assign(groups[lp].nodes.begin(),

@@ -259,6 +259,25 @@ TEST(ZonesTest, DedicatedControlNodesLeaveNoLpInOneOfUnevenZones) {
   }
 }
 
+TEST(ZonesTest, OneEvictionLeavesNoLpInOneOfUnevenZones) {
+  for (const std::vector<std::size_t>& sizes :
+       {std::vector<std::size_t>{62, 2, 2}, {36, 4, 4}, {20, 2, 2}}) {
+    const std::string layout = create_layout(sizes);
+    const pb::Configuration healthy = place_layout(layout);
+    for (NodeIndex node = sizes[0] - 1; node < layout.size(); ++node) {
+      EXPECT_EQ(find_min_zone_count(place_layout(layout, healthy, {node})), 2)
+          << "layout=" << layout << " node=" << node;
+    }
+  }
+}
+
+TEST(ZonesTest, TheLastNodeOfASmallZoneDoesNotGetAllLps) {
+  const std::string layout = create_layout({30, 8, 1});
+  const pb::Configuration degraded =
+      place_layout(layout, place_layout(layout), {31, 32, 33, 34, 35, 36, 37});
+  EXPECT_LT(list_replica_lps(degraded, 30).size(), 100);
+}
+
 TEST(ZonesTest, AnyHistoryEndsInAStablePlacementOverTwoZones) {
   // NOLINTNEXTLINE(cert-msc51-cpp,cert-msc32-c)
   std::mt19937 random(1);
