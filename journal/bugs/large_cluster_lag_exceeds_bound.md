@@ -1,6 +1,6 @@
 # On 494 machines the lag exceeds 2 s without a fault, and 3 s at a zone's cut
 
-- **Open.** Found by an independent model-run test ([runs C and D](../large-run.md#the-runs)). These cases remain without [the saturated state](one_primary_saturates_the_cluster.md). None is traced.
+- **Partly fixed.** Found by an independent model-run test ([runs C and D](../large-run.md#the-runs)). These cases remained without [the saturated state](one_primary_saturates_the_cluster.md).
 
 | Case | Evidence | Lead |
 |---|---|---|
@@ -12,5 +12,25 @@
 
 - **Also seen.** 65 of the planners' 78 what-ifs of 8 h did not end in run C. Most that ended took 45 to 60 nodes for 56 to 113 s, so about ten run at once, and 20 planners ask for more.
   After the run, cancelling those 65 and closing the checker's clients took 80 s; we do not know which was slow.
-- **Test.** None; it needs hundreds of machines. `bench/large_job.py` fails on the first case, and reports the others.
-- **No fix was attempted.**
+- **Test of the bound.** None; it needs hundreds of machines. `bench/large_job.py` fails on the first case, and reports the others.
+
+## Causes and fixes
+
+Two [traced runs on 160 machines](../large-run.md#second-series-on-160-machines) logged each wave, each placement and each slow request. The model of many nodes showed only the two epochs of a cut.
+
+| Cause | Evidence | Fix | Test |
+|---|---|---|---|
+| The stall after new terms was the gateways' [registration of their holds](gateways_register_again_after_failover.md) | See there | | |
+| The relays were neighbors, so some logs had only relays, which also took over each other's LPs | The gateways of nodes 153 to 159 were the oldest in most phases. Node 155 led 64 LPs, and was last in both recoveries of the zone, after over 1 s. | Every eighth node is a relay. It gets no LPs of a noisier node, and a starved one is replaced. | `TreeTest`, `PrimarySelectionTest.ARelayGetsNoPartOfALargeShare` |
+| A share of 33 LPs did not fit on two substitutes, whose limit was 48 | Starved nodes kept one LP, so each wave waited for them | The limit is rounded up | `ANoisyNodeKeepsNoneOfAnUnevenShare` |
+| Each epoch made all moves to quieter nodes, and all returns | One demotion began 54 terms. They caused a false alarm 1 s later, whose epoch began 23. | After a failure, a tenth of the nodes take part in such moves, and a twentieth in returns; none within 3 s of an activation | `NoisyLargeClusterTest.ADemotionMovesTheLpsOfOnlyAFewOtherNodes` |
+| A backlog saturated most primaries for a moment, which ended all demotions and cleared the stall scores | 76 terms returned LPs to the starved nodes, and 66 moved them away 15 s later | Only clusters below 32 nodes do that | `SaturationReturnsNoLpToADemotedNode` |
+| A zone was first demoted and then evicted | 71 and 99 terms, 0.5 s apart | From 32 nodes on, a zone of which most is silent is evicted at once | `TheCutOfAZoneTakesOneEpoch` |
+
+**The return of a zone still takes two epochs or more.** We did not split the return of its primaries: that epoch began 146 terms and added 0.8 s, while one with 20 terms adds about 0.5 s. The join before it added 2.3 s, because one node's recovery took 1 s.
+
+**Costs.** A large cluster evicts a zone that is silent for half of `failure_timeout`. A close assumed that an eviction follows a longer silence, so it now waits for the difference when more than two nodes are evicted.
+`NoNodeOfACutZoneAcknowledgesAClosedSource` passes without that wait too. Primaries need more epochs to leave noisy nodes. The slow, the paused and the destroyed nodes of `bench/large_job.py` are no longer relays, which makes those phases easier.
+
+**Changed tests.** `SteadyLagTest` and `TreeTest.AnEvictionChangesOnlyTheTreesAroundTheNode` named relays by index, and now use the new ones. The first also orders its gateways so that the logs of the paused relays still flush before the pause:
+a paused member of a log that is being written added 8 to 14 ms.

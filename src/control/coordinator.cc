@@ -31,6 +31,8 @@ constexpr Duration kRecountDuration = 500 * kMillisecond;
 // The delay is also at least this many recoveries.
 constexpr Duration kPrimaryReturnDelay = kSecond;
 constexpr int kPrimaryReturnFactor = 50;
+// After an activation, a large cluster's gateways need this long to catch up.
+constexpr Duration kSettlingDuration = 3 * kSecond;
 constexpr Duration kSupervisionInterval = 20 * kMillisecond;
 // If a wave waits for more, the cause is common, and probes would add to it.
 constexpr std::size_t kMaxProbedPrimaryCount = 6;
@@ -71,10 +73,27 @@ Coordinator::Handover Coordinator::create_handover() {
   Handover handover{proposer_.create_handover()};
   if (has_ended_for_placement_ && machine_.get_phase() != Phase::kBlocked &&
       (!driver_ || (driver_->may_continue_terms() && switcher_->is_idle()))) {
+    const std::optional<MoveLimits> move_limits = find_move_limits();
     handover.last_epoch = {std::move(configuration_),
-                           driver_ ? driver_->get_waves() : earlier_waves_};
+                           driver_ ? driver_->get_waves() : earlier_waves_,
+                           move_limits, has_deferred_primaries_};
   }
   return handover;
+}
+
+// Commit already trails after a failure, and waits for the slowest new term.
+// The new terms also cause the silences that end the next epoch.
+std::optional<MoveLimits> Coordinator::find_move_limits() const {
+  const std::size_t member_count = context_.get_member_count();
+  if (member_count < kLargeClusterNodeCount ||
+      !membership_.has_suspects(configuration_)) {
+    return std::nullopt;
+  }
+  if (!driver_ ||
+      machine_.get_phase_age(context_.get_running_time()) < kSettlingDuration)
+    return MoveLimits{0, 0};
+  return MoveLimits{std::max<std::size_t>(member_count / 20, 3),
+                    member_count / 10};
 }
 
 void Coordinator::finish_election() {
@@ -182,15 +201,19 @@ void Coordinator::hold_sources(const pb::HoldRequest& request,
 bool Coordinator::may_evicted_node_acknowledge(
     const std::string& source) const {
   const Time now = context_.get_running_time();
-  const Duration elapsed = now - state_.eviction_time.value_or(now);
+  const std::size_t evicted_count = std::ranges::count(
+      configuration_.members(), pb::Member::EVICTED, &pb::Member::state);
+  // A zone may have been evicted after only the silence timeout.
+  const Duration elapsed =
+      now - state_.eviction_time.value_or(now) -
+      (evicted_count > kMaxFaultCount
+           ? context_.get_eviction_timeout() - context_.get_silence_timeout()
+           : 0);
   const Duration overlap = std::max<Duration>(
       context_.get_call_timeout() - context_.get_eviction_timeout(), 0);
-  return elapsed < context_.get_watermark_timeout(source) &&
-         std::ranges::any_of(configuration_.members(), [&](const auto& member) {
-           return member.state() == pb::Member::EVICTED &&
-                  elapsed <
-                      get_hold_cache_timeout(context_.get_settings()) + overlap;
-         });
+  return evicted_count > 0 &&
+         elapsed < std::min(context_.get_watermark_timeout(source),
+                            get_hold_cache_timeout(context_.genesis) + overlap);
 }
 
 void Coordinator::issue_fence(const pb::CommandFenceRequest& request,
@@ -519,8 +542,12 @@ void Coordinator::start_recovery() {
   const bool was_complete = state_.complete_epoch == previous.epoch();
   const bool had_copies =
       was_complete || state_.copied_epoch == previous.epoch();
+  const bool has_move_limits = last_epoch_ && last_epoch_->move_limits;
   has_deferred_primaries_ =
-      select_primaries(previous, had_copies, configuration_);
+      select_primaries(
+          previous, had_copies, configuration_,
+          has_move_limits ? *last_epoch_->move_limits : MoveLimits()) ||
+      (has_move_limits && last_epoch_->has_deferred_primaries);
   if (had_copies && configuration_.membership_epoch() <= previous.epoch() &&
       has_same_log_members(previous, configuration_)) {
     state_.copied_epoch = configuration_.epoch();

@@ -17,6 +17,7 @@
 #include "control/input_sequencer.h"
 #include "control/recovery_meter.h"
 #include "control/revision_switcher.h"
+#include "placement/primary_selection.h"
 #include "sources/hold_manager.h"
 
 namespace twinwarp {
@@ -31,6 +32,9 @@ class Coordinator {
   struct LastEpoch {
     pb::Configuration configuration;
     pb::EarlierWaves waves;
+    // Absent unless a failure in a large cluster has ended it.
+    std::optional<MoveLimits> move_limits;
+    bool has_deferred_primaries = false;
   };
   struct Handover {
     std::optional<Proposer::Handover> ballot;
@@ -112,6 +116,7 @@ class Coordinator {
   using Phase = CoordinatorMachine::Phase;
   using Outcome = CoordinatorMachine::Outcome;
 
+  std::optional<MoveLimits> find_move_limits() const;
   void finish_election();
   // `now` is the running time.
   bool awaits_support(Time now);

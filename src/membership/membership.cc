@@ -32,9 +32,16 @@ constexpr Duration kDisconnectionQuarantine = 30 * kSecond;
 // The substitutes of a demoted node cannot keep up in a saturated cluster.
 constexpr Duration kSaturatedDemotionDuration = 2 * kSecond;
 
+// Whether even the noisiest nodes should lead their LPs. A large cluster always
+// has a few that would limit its commit more than their substitutes do.
+bool needs_all_primaries(const NodeContext& context) {
+  return context.backoff.is_saturated() &&
+         context.get_member_count() < kLargeClusterNodeCount;
+}
+
 Duration get_demotion_duration(const NodeContext& context) {
-  return context.backoff.is_saturated() ? kSaturatedDemotionDuration
-                                        : kDemotionDuration;
+  return needs_all_primaries(context) ? kSaturatedDemotionDuration
+                                      : kDemotionDuration;
 }
 
 }  // namespace
@@ -179,6 +186,13 @@ bool Membership::is_health_check_finished() const {
       return false;
     }
   }
+  // The silences of a zone's nodes begin up to a ping interval apart.
+  if (const Duration timeout = context_.get_silence_timeout();
+      context_.get_running_time() - *check_start_time_ < timeout &&
+      find_silent_zone(context_.get_heartbeat_interval()) &&
+      !find_silent_zone(timeout)) {
+    return false;
+  }
   // After a long suspension, each connection that a peer has abandoned can fail
   // a probe.
   const bool has_resumed = context_.tasks.get_max_input_age() > kLongSuspension;
@@ -193,6 +207,14 @@ std::vector<pb::Member> Membership::finish_health_check(
     bool ignores_quarantine) {
   TWINWARP_CHECK(check_start_time_.has_value());
   const Time now = context_.get_running_time();
+  // Its demotion and its eviction would each restart all terms.
+  if (const auto zone = find_silent_zone(context_.get_silence_timeout())) {
+    for (const NodeIndex silent :
+         detector_.list_silent_nodes(context_.get_heartbeat_interval())) {
+      if (nodes_.at(silent).member.zone() == *zone)
+        detector_.mark_failed(silent);
+    }
+  }
   // The timeouts of a zone's nodes end one after another, and the last ones
   // would cost another epoch.
   if (std::cmp_greater(
@@ -256,8 +278,7 @@ std::vector<pb::Member> Membership::finish_health_check(
     *member.mutable_load() = node.load;
     member.mutable_load()->set_is_saturated(now - node.saturation_time <
                                             kSaturationWindow);
-    // Most nodes cannot even keep the LPs of a noisier one.
-    if (context_.backoff.is_saturated())
+    if (needs_all_primaries(context_))
       member.mutable_load()->clear_stall_milliseconds();
     node.is_drained = state == pb::Member::DRAINED;
     node.report.clear_suspects();
@@ -582,6 +603,33 @@ std::set<NodeIndex> Membership::list_demoted_suspects() const {
   return detector_.list_silent_nodes(context_.backoff.is_saturated()
                                          ? context_.get_silence_timeout()
                                          : context_.get_heartbeat_interval());
+}
+
+// A small cluster loses less by a second epoch than by a needless eviction. If
+// several zones are silent, the cause is more likely this node.
+std::optional<std::string> Membership::find_silent_zone(
+    Duration duration) const {
+  const std::set<NodeIndex> silent = detector_.list_silent_nodes(duration);
+  if (context_.get_member_count() < kLargeClusterNodeCount ||
+      silent.size() <= kMaxFaultCount) {
+    return std::nullopt;
+  }
+  struct Counts {
+    std::size_t member_count = 0;
+    std::size_t silent_count = 0;
+  };
+  std::map<std::string, Counts> zones;
+  for (const auto& [index, node] : nodes_) {
+    if (node.is_evicted || node.member.zone().empty()) continue;
+    Counts& counts = zones[node.member.zone()];
+    ++counts.member_count;
+    counts.silent_count += silent.count(index);
+  }
+  std::erase_if(zones, [](const auto& zone) {
+    return zone.second.silent_count <=
+           std::max(kMaxFaultCount, zone.second.member_count / 2);
+  });
+  return zones.size() == 1 ? std::optional(zones.begin()->first) : std::nullopt;
 }
 
 void Membership::evict_node(NodeIndex index) {

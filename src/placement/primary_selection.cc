@@ -13,6 +13,7 @@
 
 #include "absl/functional/function_ref.h"
 #include "placement/placement.h"
+#include "placement/tree.h"
 #include "placement/zones.h"
 
 namespace twinwarp {
@@ -25,14 +26,11 @@ constexpr std::uint32_t kStallMarginMilliseconds = 200;
 // relieves it.
 constexpr std::uint32_t kMaxTargetCpuPercent = 30;
 
-// How much of a share of the LPs a substitute should lead. Two shares of a
-// large plant saturate a node. See journal/lag-tail.md.
-std::size_t get_target_share_percent(const pb::Configuration& configuration) {
+// Two such shares of the LPs saturate a node. See journal/lag-tail.md.
+bool has_heavy_shares(const pb::Configuration& configuration) {
   const std::uint32_t member_count = configuration.members_size();
   return member_count >= kLargeClusterNodeCount &&
-                 has_large_shares(member_count, configuration.lps_size())
-             ? 150
-             : 200;
+         has_large_shares(member_count, configuration.lps_size());
 }
 
 // A predicate for the members of a set that is not empty, without a search.
@@ -53,7 +51,11 @@ class NodeMask {
 class PrimarySelector {
  public:
   PrimarySelector(const pb::Configuration& previous, pb::Configuration& next)
-      : previous_(previous), configuration_(next) {}
+      : previous_(previous), configuration_(next) {
+    if (!has_heavy_shares(next)) return;
+    for (const NodeIndex node : list_inner_tree_nodes(next))
+      relays_.insert(node);
+  }
 
   bool has_tail(LpIndex lp, NodeIndex node) const {
     return !previous_.lps().empty() &&
@@ -136,6 +138,7 @@ class PrimarySelector {
     auto& replicas =
         *configuration_.mutable_lps(static_cast<int>(lp))->mutable_replicas();
     lps_[replicas[0]].erase(lp);
+    changed_nodes_.insert({replicas[0], node});
     std::iter_swap(replicas.begin(), std::ranges::find(replicas, node));
     lps_[node].insert(lp);
   }
@@ -156,20 +159,22 @@ class PrimarySelector {
                     !is_eligible(lp, node), !has_tail(lp, node),
                     lps_[node].size() >= limit,
                     find_member(configuration_, node)->is_demoted(),
-                    get_load(node).is_saturated(),
+                    !has_capacity(node),
                     std::ranges::any_of(replicas, is_better),
                     lps_[node].size());
               }));
   }
 
   // The noisiest primaries get the room on the quiet nodes.
-  void move_to_quiet_nodes(std::size_t limit) {
+  void move_to_quiet_nodes(std::size_t limit, std::size_t max_node_count) {
+    changed_nodes_.clear();
     std::vector<NodeIndex> nodes;
     for (const auto& [node, lps] : lps_) nodes.push_back(node);
     std::ranges::stable_sort(nodes, std::greater(), [this](NodeIndex node) {
       return get_stall_score(node);
     });
     for (const NodeIndex source : nodes) {
+      if (changed_nodes_.size() >= max_node_count) return;
       const auto can_gain = [&](LpIndex lp, NodeIndex node) {
         return can_relieve(node, source) && is_eligible(lp, node) &&
                has_tail(lp, node);
@@ -232,9 +237,13 @@ class PrimarySelector {
                         : 0);
   }
 
+  bool has_capacity(NodeIndex node) const {
+    return !get_load(node).is_saturated() && !relays_.contains(node);
+  }
+
   // A saturated node keeps such LPs, since a hot one may saturate any node.
   bool can_relieve(NodeIndex node, NodeIndex other) const {
-    return !get_load(node).is_saturated() &&
+    return has_capacity(node) &&
            is_quieter(node, other, kStallMarginMilliseconds,
                       kMaxTargetCpuPercent);
   }
@@ -273,18 +282,33 @@ class PrimarySelector {
 
   const pb::Configuration& previous_;
   pb::Configuration& configuration_;
+  // Empty unless the shares are heavy.
+  std::set<NodeIndex> relays_;
   // By primary.
   std::map<NodeIndex, std::set<LpIndex>> lps_;
+  // By assign_lp.
+  std::set<NodeIndex> changed_nodes_;
 };
 
 }  // namespace
 
 bool select_primaries(const pb::Configuration& previous,
-                      bool is_previous_complete, pb::Configuration& next) {
+                      bool is_previous_complete, pb::Configuration& next,
+                      const MoveLimits& limits) {
   PrimarySelector selector(previous, next);
   bool has_deferred_move = false;
   std::vector<LpIndex> orphans;
   std::set<NodeIndex> nodes;
+  std::set<NodeIndex> returning_nodes;
+  const auto reserve_return = [&](NodeIndex source, NodeIndex target) {
+    if (returning_nodes.size() + 2 - returning_nodes.count(source) -
+            returning_nodes.count(target) >
+        limits.return_node_count) {
+      return false;
+    }
+    returning_nodes.insert({source, target});
+    return true;
+  };
   for (LpIndex lp = 0; std::cmp_less(lp, next.lps_size()); ++lp) {
     has_deferred_move |= selector.retain_replica(lp);
     has_deferred_move |= selector.retain_quorum(lp);
@@ -308,7 +332,11 @@ bool select_primaries(const pb::Configuration& previous,
       // Any replica is as good a substitute for the home node as another.
       has_deferred_move |= !is_ready && !is_demoted &&
                            primary == next.lps(static_cast<int>(lp)).home();
-      if (is_demoted || !is_ready) primary = former;
+      if (is_demoted || !is_ready ||
+          (primary != former && can_lead(primary) && can_lead(former) &&
+           !reserve_return(former, primary))) {
+        primary = former;
+      }
     }
     if (has_candidate ? can_lead(primary) : selector.is_eligible(lp, primary)) {
       selector.assign_lp(lp, primary);
@@ -316,14 +344,18 @@ bool select_primaries(const pb::Configuration& previous,
       orphans.push_back(lp);
     }
   }
-  const auto count_lps = [&](std::size_t share_percent) {
-    return std::max<std::size_t>(
-        1, share_percent * next.lps_size() / (100 * nodes.size()));
-  };
-  const std::size_t limit = count_lps(get_target_share_percent(next));
+  const std::size_t max_count =
+      std::max<std::size_t>(1, 2 * next.lps_size() / nodes.size());
+  // Two substitutes have room for all of the largest share, because a node that
+  // keeps one LP still delays each commit.
+  const std::size_t max_share =
+      (next.lps_size() + nodes.size() - 1) / nodes.size();
+  const std::size_t limit =
+      has_heavy_shares(next) ? max_share + (max_share + 1) / 2 : max_count;
   for (const LpIndex lp : orphans) selector.assign_to_best_replica(lp, limit);
-  selector.limit_lp_counts(count_lps(200));
-  if (is_previous_complete) selector.move_to_quiet_nodes(limit);
+  selector.limit_lp_counts(max_count);
+  if (is_previous_complete)
+    selector.move_to_quiet_nodes(limit, limits.relief_node_count);
   return has_deferred_move;
 }
 

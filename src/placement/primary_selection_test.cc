@@ -115,6 +115,41 @@ TEST(PrimarySelectionTest, BothOtherReplicasGetPartOfALargeShare) {
   EXPECT_EQ(list_primary_lps(next, 22).size(), 48);
 }
 
+// Returns the LP counts of `noisy` and its two successors, of 40 nodes that
+// have 32 or 33 LPs each.
+std::vector<std::size_t> relieve_noisy_node(NodeIndex noisy) {
+  constexpr LpIndex kLpCount = 40 * 32 + 10;
+  pb::Configuration previous;
+  for (NodeIndex node = 0; node < 45; ++node)
+    previous.add_members()->set_index(node);
+  pb::Configuration next = previous;
+  place_lps({}, {}, kLpCount, 3, previous);
+  place_lps(previous, {}, kLpCount, 3, next);
+  next.mutable_members(static_cast<int>(noisy))
+      ->mutable_load()
+      ->set_stall_milliseconds(900);
+  // These would make room.
+  for (const int offset : {3, 4}) {
+    next.mutable_members(static_cast<int>(noisy) + offset)
+        ->mutable_load()
+        ->set_is_saturated(true);
+  }
+  select_primaries(previous, true, next);
+  std::vector<std::size_t> counts;
+  for (const NodeIndex offset : {0, 1, 2})
+    counts.push_back(list_primary_lps(next, noisy + offset).size());
+  return counts;
+}
+
+TEST(PrimarySelectionTest, ANoisyNodeKeepsNoneOfAnUnevenShare) {
+  EXPECT_EQ(relieve_noisy_node(5)[0], 0);
+}
+
+TEST(PrimarySelectionTest, ARelayGetsNoPartOfALargeShare) {
+  // Node 36 is a relay.
+  EXPECT_THAT(relieve_noisy_node(35), ElementsAre(15, 32, 50));
+}
+
 TEST(PrimarySelectionTest, AnLpReturnsAtHalfOfTheStallTimeThatMovedIt) {
   pb::Configuration previous;
   for (const auto& [stall_time, primary] :

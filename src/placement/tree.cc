@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstddef>
+#include <cstdint>
 #include <string>
 #include <utility>
 
@@ -15,9 +16,25 @@ namespace {
 // Five in each tree.
 constexpr std::size_t kRootChildCount = 10;
 constexpr std::size_t kRelayChildCount = 16;
+// One in this many nodes is a relay.
+constexpr std::size_t kRelayStride = kRelayChildCount / 2;
+// A relay is starved if it stalls this much more than the median candidate. Its
+// own packets cause less.
+constexpr std::uint32_t kStarvedStallFactor = 4;
+constexpr std::uint32_t kStarvedStallMarginMilliseconds = 1000;
 
 bool is_healthy(const pb::Member& member) {
   return member.state() == pb::Member::ACTIVE && !member.is_silent();
+}
+
+// Moves the members that become relays to the front. Neighbors share their logs
+// and take over each other's LPs, so no two of them should have that work.
+void spread_relays(std::vector<const pb::Member*>& members) {
+  const NodeIndex last_index = members.front()->index();
+  std::stable_partition(
+      members.begin(), members.end(), [&](const pb::Member* member) {
+        return (last_index - member->index()) % kRelayStride == 0;
+      });
 }
 
 // Returns the participants except the root, the best relays first.
@@ -27,13 +44,15 @@ std::vector<NodeIndex> list_candidates(const pb::Configuration& configuration) {
   for (const pb::Member& member : configuration.members()) {
     if (!voters.contains_node(member.index())) members.push_back(&member);
   }
+  std::ranges::reverse(members);
+  if (members.size() >= kLargeClusterNodeCount) spread_relays(members);
   std::vector<NodeIndex> order;
   // The last leaf fills each gap. Closing it by a shift would give most nodes
   // new neighbors, to which they would have to connect during the recovery.
-  for (int high = static_cast<int>(members.size()) - 1, low = 0; low <= high;
-       --high) {
-    int index = high;
-    while (!is_healthy(*members[index]) && low < high) index = low++;
+  for (int first = 0, last = static_cast<int>(members.size()) - 1;
+       first <= last; ++first) {
+    int index = first;
+    while (!is_healthy(*members[index]) && first < last) index = last--;
     if (is_healthy(*members[index])) order.push_back(members[index]->index());
   }
   // Control nodes, which have other work, and nodes that may be slow or about
@@ -62,6 +81,7 @@ class TreeLayout {
             (nodes_.size() - get_root_child_count() + kRelayChildCount - 1) /
             kRelayChildCount) {
     separate_zones(configuration);
+    replace_starved_relays(configuration);
   }
 
   const std::vector<NodeIndex>& get_nodes() const { return nodes_; }
@@ -97,6 +117,37 @@ class TreeLayout {
                !voters.contains_node(node);
       });
       if (other != nodes_.end()) std::iter_swap(partner, other);
+    }
+  }
+
+  // Each relay has its own substitutes, so a replacement changes no other one.
+  void replace_starved_relays(const pb::Configuration& configuration) {
+    if (relay_count_ == 0) return;
+    const auto get_member = [&](std::size_t rank) -> const pb::Member& {
+      return *find_member(configuration, nodes_[rank]);
+    };
+    std::vector<std::uint32_t> stalls;
+    for (std::size_t rank = 0; rank < nodes_.size(); ++rank)
+      stalls.push_back(get_member(rank).load().stall_milliseconds());
+    const auto median = stalls.begin() + std::ssize(stalls) / 2;
+    std::ranges::nth_element(stalls, median);
+    const auto is_starved = [&](std::size_t rank) {
+      return get_member(rank).load().stall_milliseconds() >
+             kStarvedStallFactor * *median + kStarvedStallMarginMilliseconds;
+    };
+    const VoterSet voters(configuration);
+    for (std::size_t rank = 0; rank < get_relay_count(); ++rank) {
+      const std::string& partner_zone = get_member(rank ^ 1).zone();
+      for (std::size_t leaf = rank + get_relay_count();
+           is_starved(rank) && leaf < nodes_.size();
+           leaf += get_relay_count()) {
+        const pb::Member& member = get_member(leaf);
+        if (!is_starved(leaf) && is_healthy(member) &&
+            !voters.contains_node(member.index()) &&
+            (partner_zone.empty() || member.zone() != partner_zone)) {
+          std::swap(nodes_[rank], nodes_[leaf]);
+        }
+      }
     }
   }
 

@@ -71,12 +71,49 @@ TEST(TreeTest, TheTwoParentsOfANodeAreInDifferentZones) {
 TEST(TreeTest, AnEvictionChangesOnlyTheTreesAroundTheNode) {
   const Positions healthy = list_positions(create_members(250));
   for (const auto& [node, position] :
-       list_positions(create_members(250, {100, 248}))) {
+       list_positions(create_members(250, {100, 241}))) {
     if (node < 7) continue;
     std::vector<NodeIndex> expected = healthy.at(node).parents;
-    std::ranges::replace(expected, 248U, 5U);
+    std::ranges::replace(expected, 241U, 5U);
     EXPECT_EQ(position.parents, expected) << "node=" << node;
   }
+}
+
+TEST(TreeTest, NoLogOfFiveNeighborsHasTwoRelays) {
+  for (const NodeIndex node_count : {80, 160, 494}) {
+    std::vector<NodeIndex> relays =
+        list_inner_tree_nodes(create_members(node_count));
+    std::erase(relays, kRoot);
+    std::ranges::sort(relays);
+    EXPECT_EQ(std::ranges::adjacent_find(
+                  relays, [](auto low, auto high) { return high - low < 5; }),
+              relays.end())
+        << "node_count=" << node_count;
+  }
+}
+
+TEST(TreeTest, AStarvedRelayIsReplacedAndNoOther) {
+  pb::Configuration configuration = create_members(160);
+  for (pb::Member& member : *configuration.mutable_members()) {
+    member.set_zone(std::to_string(member.index() % 3));
+    member.mutable_load()->set_stall_milliseconds(300);
+  }
+  std::vector<NodeIndex> expected = list_inner_tree_nodes(configuration);
+  const NodeIndex starved = expected[2];
+  const auto set_stall = [&](NodeIndex node, std::uint32_t milliseconds) {
+    configuration.mutable_members(static_cast<int>(node))
+        ->mutable_load()
+        ->set_stall_milliseconds(milliseconds);
+  };
+  set_stall(expected[0], 1500);
+  set_stall(starved, 5000);
+
+  const std::vector<NodeIndex> relays = list_inner_tree_nodes(configuration);
+
+  EXPECT_THAT(relays, testing::Not(testing::Contains(starved)));
+  EXPECT_NE(relays[2] % 3, relays[3] % 3);
+  expected[2] = relays[2];
+  EXPECT_EQ(relays, expected);
 }
 
 }  // namespace

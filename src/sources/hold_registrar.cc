@@ -12,6 +12,26 @@
 #include "sources/source_table.h"
 
 namespace twinwarp {
+namespace {
+
+// With one, a hold would wait for its predecessor at each level of the tree.
+// More would add to the load of a slow coordinator.
+constexpr std::size_t kMaxOutstandingRequestCount = 4;
+
+}  // namespace
+
+// It grows with the failovers of a large cluster, after which all gateways
+// would otherwise register again, but not beyond the silence that evicts a
+// node. All nodes must agree on it, so neither the load nor added nodes count.
+Duration get_hold_cache_timeout(const pb::Genesis& genesis) {
+  const pb::Settings& settings = genesis.settings();
+  TimeoutBackoff idle_backoff;
+  idle_backoff.set_cluster_size(0, genesis.node_count());
+  const Duration timeout = idle_backoff.get_timeout(settings.failure_timeout());
+  return std::max({2 * settings.failure_timeout(), timeout,
+                   std::min(2 * timeout, kEvictionTimeout)}) +
+         settings.round_interval();
+}
 
 HoldRegistrar::HoldRegistrar(const NodeContext& context, ClusterView& view,
                              const ClusterClock& clock)
@@ -145,8 +165,14 @@ void HoldRegistrar::register_source(const pb::HoldRequest::Entry& entry,
 
 void HoldRegistrar::start_epoch() {
   replied_source_version_ = 0;
-  for (std::size_t tree = 0; tree < uplinks_.size(); ++tree)
-    finish_request(tree, absl::UnavailableError("new epoch"));
+  for (std::size_t tree = 0; tree < uplinks_.size(); ++tree) {
+    for (const auto& [id, waiters] :
+         std::exchange(uplinks_.at(tree).sent_waiters, {})) {
+      for (const auto& done : waiters)
+        done(absl::UnavailableError("new epoch"));
+    }
+    send_request(tree);
+  }
 }
 
 bool HoldRegistrar::is_hold_known(const std::string& source) const {
@@ -156,7 +182,7 @@ bool HoldRegistrar::is_hold_known(const std::string& source) const {
   if (context_.tasks.get_max_input_age() >= timeout) return false;
   // Nodes that are cut off together respond to each other, but get no waves.
   if (context_.get_running_time() - view_.directive_time >=
-      get_hold_cache_timeout(context_.get_settings())) {
+      get_hold_cache_timeout(context_.genesis)) {
     return false;
   }
   const auto renewal = renewals_.find(source);
@@ -218,23 +244,32 @@ void HoldRegistrar::queue_holds(std::size_t tree, Holds holds) {
 
 void HoldRegistrar::send_request(std::size_t tree) {
   Uplink& uplink = uplinks_.at(tree);
-  if (!uplink.sent_waiters.empty() || uplink.queued.waiters.empty()) return;
+  const Time now = context_.get_running_time();
+  const Duration interval = context_.get_heartbeat_interval();
+  if (uplink.queued.waiters.empty() ||
+      uplink.sent_waiters.size() == kMaxOutstandingRequestCount ||
+      (!uplink.sent_waiters.empty() && now < uplink.next_send_time)) {
+    return;
+  }
   Holds holds = std::exchange(uplink.queued, {});
-  uplink.sent_waiters = std::move(holds.waiters);
+  const std::uint64_t id = ++uplink.last_request_id;
+  uplink.sent_waiters[id] = std::move(holds.waiters);
   pb::RelayedHolds request;
   for (pb::HoldRequest::Entry& entry : holds.entries)
     *request.mutable_holds()->add_entries() = std::move(entry);
   if (!view_.is_connected) {
-    return finish_request(tree, absl::UnavailableError(fmt::format(
-                                    "node {} cannot reach the coordinator",
-                                    context_.get_index())));
+    return finish_request(
+        tree, id,
+        absl::UnavailableError(fmt::format(
+            "node {} cannot reach the coordinator", context_.get_index())));
   }
+  uplink.next_send_time = now + interval;
+  context_.tasks.schedule_timer(interval, [this, tree] { send_request(tree); });
   const auto call_node = [&](NodeIndex node, const auto& message) {
     context_.messenger.call_peer<pb::HoldReply>(
         node, Lane::kLive, message, 2 * context_.get_call_timeout(),
-        [this, tree,
-         id = uplink.request_id](const absl::StatusOr<pb::HoldReply>& reply) {
-          if (id == uplinks_.at(tree).request_id) finish_request(tree, reply);
+        [this, tree, id](const absl::StatusOr<pb::HoldReply>& reply) {
+          finish_request(tree, id, reply);
         });
   };
   if (view_.parents.empty())
@@ -243,11 +278,11 @@ void HoldRegistrar::send_request(std::size_t tree) {
   call_node(view_.parents[tree % view_.parents.size()], request);
 }
 
-void HoldRegistrar::finish_request(std::size_t tree,
+void HoldRegistrar::finish_request(std::size_t tree, std::uint64_t id,
                                    const absl::StatusOr<pb::HoldReply>& reply) {
-  Uplink& uplink = uplinks_.at(tree);
-  ++uplink.request_id;
-  for (const auto& done : std::exchange(uplink.sent_waiters, {})) done(reply);
+  const auto request = uplinks_.at(tree).sent_waiters.extract(id);
+  if (request.empty()) return;
+  for (const auto& done : request.mapped()) done(reply);
   send_request(tree);
 }
 

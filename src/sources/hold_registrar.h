@@ -15,9 +15,7 @@ namespace twinwarp {
 
 // For this long after its last directive, a node acknowledges the watermarks of
 // a known holder without asking the coordinator.
-inline Duration get_hold_cache_timeout(const pb::Settings& settings) {
-  return 2 * settings.failure_timeout() + settings.round_interval();
-}
+Duration get_hold_cache_timeout(const pb::Genesis& genesis);
 
 // Registers sources as holders of the commit point. Requests are merged on
 // their way up the tree, because all gateways may start, or register again, at
@@ -51,7 +49,7 @@ class HoldRegistrar {
   // coordinator would not learn it from the source.
   bool must_store_watermark(const std::string& source, Time watermark) const;
 
-  // Gives up on the request to the last epoch's parent.
+  // Gives up on the requests to the last epoch's parent.
   void start_epoch();
 
  private:
@@ -61,10 +59,14 @@ class HoldRegistrar {
     std::vector<Callback<pb::HoldReply>> waiters;
   };
 
-  // The requests through one parent. One is outstanding at a time.
+  // The requests through one parent. While one is outstanding, the next ones
+  // are a heartbeat apart.
   struct Uplink {
-    std::uint64_t request_id = 0;
-    std::vector<Callback<pb::HoldReply>> sent_waiters;
+    std::uint64_t last_request_id = 0;
+    // By request ID.
+    std::map<std::uint64_t, std::vector<Callback<pb::HoldReply>>> sent_waiters;
+    // A running time.
+    Time next_send_time = kInfinitePast;
     Holds queued;
   };
 
@@ -89,7 +91,7 @@ class HoldRegistrar {
   // `tree` is an index into ClusterView::parents.
   void queue_holds(std::size_t tree, Holds holds);
   void send_request(std::size_t tree);
-  void finish_request(std::size_t tree,
+  void finish_request(std::size_t tree, std::uint64_t id,
                       const absl::StatusOr<pb::HoldReply>& reply);
 
   const NodeContext& context_;

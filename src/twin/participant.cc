@@ -257,7 +257,7 @@ void Participant::record_directive(const pb::Directive& directive) {
   state_.view.quorum_status = state_.quorum.check_quorum();
   const Time now = context_.get_running_time();
   if (now - std::exchange(state_.view.directive_time, now) >=
-      get_hold_cache_timeout(context_.get_settings())) {
+      get_hold_cache_timeout(context_.genesis)) {
     state_.view.reconnection_time = now;
   }
 }

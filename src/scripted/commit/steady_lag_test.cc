@@ -1,7 +1,10 @@
 #include <algorithm>
 #include <functional>
+#include <numeric>
 #include <string>
+#include <vector>
 
+#include "placement/tree.h"
 #include "scripted/cluster_fixture.h"
 
 namespace twinwarp::scripted {
@@ -20,6 +23,17 @@ class SteadyLagTest : public ClusterFixture {
     ClusterOptions options{.node_count = kNodeCount};
     options.settings.set_lateness(0);
     start_cluster(options);
+    std::iota(gateway_nodes_.begin(), gateway_nodes_.end(), 0);
+    const std::vector<NodeIndex> inner_nodes =
+        list_inner_tree_nodes(get_cluster().get_service(0).get_configuration());
+    for (std::size_t rank = 0; rank < 10; rank += 2)
+      relays_.push_back(inner_nodes[rank]);
+    std::stable_partition(
+        gateway_nodes_.begin(), gateway_nodes_.end(), [this](NodeIndex node) {
+          return std::ranges::none_of(relays_, [node](NodeIndex relay) {
+            return node <= relay && relay < node + 5;
+          });
+        });
     for (int round = 0; round < 5; ++round) run_round([](int) {});
   }
 
@@ -31,7 +45,9 @@ class SteadyLagTest : public ClusterFixture {
     for (int step = 0; step < kFlushStepCount; ++step) {
       prepare_step(step);
       const Time now = cluster.get_time();
-      for (NodeIndex node = step; node < kNodeCount; node += kFlushStepCount) {
+      for (NodeIndex index = step; index < kNodeCount;
+           index += kFlushStepCount) {
+        const NodeIndex node = gateway_nodes_[index];
         IngestBatch batch{.source = std::to_string(node),
                           .watermark = now - kAllowance,
                           .readings = {{now, node}}};
@@ -50,16 +66,21 @@ class SteadyLagTest : public ClusterFixture {
     return max_lag;
   }
 
+  // The root's children in one tree. The gateways of the logs of which they are
+  // members flush before step 40.
+  std::vector<NodeIndex> relays_;
+
  private:
+  // In the order of their flushes.
+  std::vector<NodeIndex> gateway_nodes_ = std::vector<NodeIndex>(kNodeCount);
   int request_count_ = 0;
 };
 
 TEST_F(SteadyLagTest, RelaysThatStallBetweenTheirGatewaysFlushesDelayNothing) {
   const Duration quiet_lag = run_round([](int) {});
   EXPECT_LT(quiet_lag, kFlushInterval + kAllowance + 35 * kMillisecond);
-  // These are relays of one tree, whose gateways flush before step 40.
   const auto pause_relays = [this](int step) {
-    for (const NodeIndex relay : {139, 137, 135, 133, 131})
+    for (const NodeIndex relay : relays_)
       get_cluster().get_machine(relay).is_paused = step >= 55;
   };
   for (int round = 0; round < 3; ++round)

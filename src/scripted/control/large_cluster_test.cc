@@ -1,6 +1,8 @@
 // Tests of the rules that bound the coordinator's work in a large cluster.
 
 #include "commit/grant_issuer.h"
+#include "flow/admission_queue.h"
+#include "placement/terms.h"
 #include "scripted/cluster_fixture.h"
 
 namespace twinwarp::scripted {
@@ -66,6 +68,210 @@ TEST_F(LargeClusterTest, TwoSuspectsDoNotMakeTheCoordinatorProbeTheirZone) {
   }));
   // The third is the coordinator's own.
   EXPECT_EQ(probe_count, 3);
+}
+
+class NoisyLargeClusterTest : public ClusterFixture {
+ protected:
+  static constexpr NodeIndex kNodeCount = 66;
+
+  void SetUp() override {
+    ClusterOptions options{.node_count = kNodeCount, .lps_per_node = 2};
+    for (NodeIndex node = 0; node < kNodeCount; ++node)
+      options.zones.push_back(std::to_string(node % 3));
+    start_cluster(options).run_for(4 * kSecond);
+  }
+
+  void suspend_nodes(const std::vector<NodeIndex>& nodes, Duration duration) {
+    for (const NodeIndex node : nodes) get_cluster().set_suspended(node, true);
+    get_cluster().run_for(duration);
+    for (const NodeIndex node : nodes) get_cluster().set_suspended(node, false);
+    get_cluster().run_for(150 * kMillisecond);
+  }
+  // No stall is long enough for a demotion.
+  void make_nodes_noisy() {
+    const std::uint64_t epoch = get_configuration().epoch();
+    for (int count = 0; count < 5; ++count)
+      suspend_nodes({7, 12, 17, 22, 27, 32, 37, 42, 47, 52}, 80 * kMillisecond);
+    ASSERT_EQ(get_configuration().epoch(), epoch);
+  }
+  const pb::Configuration& get_configuration() {
+    return get_cluster().get_service(0).get_configuration();
+  }
+  std::ptrdiff_t count_new_terms() {
+    return std::ranges::count_if(
+        list_primaries(get_configuration()), [this](NodeIndex node) {
+          return !is_term_continued(get_configuration(), node);
+        });
+  }
+};
+
+TEST_F(NoisyLargeClusterTest, ADemotionMovesTheLpsOfOnlyAFewOtherNodes) {
+  make_nodes_noisy();
+  const std::size_t primary_count = list_primaries(get_configuration()).size();
+
+  suspend_nodes({60}, 300 * kMillisecond);
+  EXPECT_THAT(list_primary_lps(get_configuration(), 60), testing::IsEmpty());
+  EXPECT_LT(list_primaries(get_configuration()).size(), primary_count - 1);
+  EXPECT_LE(count_new_terms(), 8);
+
+  // The second follows so soon that it moves no other LP.
+  suspend_nodes({56}, 300 * kMillisecond);
+  EXPECT_THAT(list_primary_lps(get_configuration(), 56), testing::IsEmpty());
+  EXPECT_LE(count_new_terms(), 2);
+}
+
+TEST_F(NoisyLargeClusterTest, AReturnThatAFailureHasPostponedStillFollows) {
+  ScriptedCluster& cluster = get_cluster();
+  cluster.stop_nodes({20});
+  cluster.run_for(2 * kSecond);
+  cluster.start_nodes({20});
+  ASSERT_TRUE(cluster.run_until(
+      5 * kSecond, [&] { return is_participant(get_configuration(), 20); }));
+  cluster.run_for(500 * kMillisecond);
+  suspend_nodes({60}, 300 * kMillisecond);
+  ASSERT_THAT(list_primary_lps(get_configuration(), 20), testing::IsEmpty());
+
+  EXPECT_TRUE(cluster.run_until(5 * kSecond, [&] {
+    return !list_primary_lps(get_configuration(), 20).empty();
+  }));
+}
+
+TEST_F(NoisyLargeClusterTest, SaturationReturnsNoLpToADemotedNode) {
+  suspend_nodes({60}, 300 * kMillisecond);
+  const std::uint64_t epoch = get_configuration().epoch();
+  ScriptedCluster& cluster = get_cluster();
+  const auto set_logs_stalled = [&](bool is_stalled) {
+    for (NodeIndex node = 5; node < kNodeCount; ++node)
+      cluster.get_disk(node).is_log_stalled = is_stalled;
+  };
+  set_logs_stalled(true);
+  for (NodeIndex node = 5; node < 40; ++node) {
+    Time time = cluster.get_time() + kSecond;
+    const LpIndex lp = list_primary_lps(get_configuration(), node).front();
+    for (const std::size_t size : {kMaxUndurableReadingCount, std::size_t{1}}) {
+      IngestBatch batch;
+      while (batch.readings.size() < size)
+        batch.readings.push_back({++time, lp, kIgnoredSequence});
+      submit_batch(node, batch);
+    }
+  }
+  cluster.run_for(400 * kMillisecond);
+  set_logs_stalled(false);
+  cluster.run_for(200 * kMillisecond);
+  ASSERT_TRUE(cluster.get_service(0).get_statistics().is_saturated);
+
+  get_cluster().run_for(3 * kSecond);
+  EXPECT_EQ(get_configuration().epoch(), epoch);
+}
+
+TEST_F(NoisyLargeClusterTest, TheCutOfAZoneTakesOneEpoch) {
+  ScriptedCluster& cluster = get_cluster();
+  std::set<std::uint64_t> epochs;
+  cluster.get_network().observe_messages<pb::Directive>(
+      [&](const pb::Directive& directive) {
+        if (directive.has_compressed_recover())
+          epochs.insert(directive.epoch());
+      });
+  std::vector<NodeIndex> zone;
+  std::vector<NodeIndex> others;
+  for (const NodeIndex node : cluster.list_nodes())
+    (node % 3 == 1 ? zone : others).push_back(node);
+
+  for (const NodeIndex node : zone)
+    cluster.get_network().cut_links(node, others);
+  cluster.run_for(2 * kSecond);
+
+  EXPECT_EQ(list_members(0, pb::Member::EVICTED), zone);
+  EXPECT_EQ(epochs.size(), 1);
+  EXPECT_TRUE(wait_for_commit(0));
+}
+
+TEST_F(NoisyLargeClusterTest, NoNodeOfACutZoneAcknowledgesAClosedSource) {
+  constexpr NodeIndex kInsideNode = 30;
+  constexpr NodeIndex kOutsideNode = 31;
+  ScriptedCluster& cluster = get_cluster();
+  const auto send_heartbeat = [&] {
+    return submit_batch(kInsideNode,
+                        {.source = "gateway", .watermark = cluster.get_time()});
+  };
+  ASSERT_TRUE(cluster.wait_for_result(send_heartbeat()).ok());
+  std::vector<NodeIndex> others = cluster.list_nodes();
+  std::erase_if(others, [](NodeIndex node) { return node % 3 == 0; });
+  // That zone has the coordinator.
+  for (NodeIndex node = 0; node < kNodeCount; node += 3)
+    cluster.get_network().cut_links(node, others);
+
+  std::optional<absl::Status> result;
+  while (result != absl::OkStatus()) {
+    result.reset();
+    cluster.get_service(kOutsideNode)
+        .close_source(
+            "gateway", [&](const absl::Status& status) { result = status; },
+            absl::OkStatus);
+    ASSERT_TRUE(
+        cluster.run_until(5 * kSecond, [&] { return result.has_value(); }));
+  }
+
+  EXPECT_FALSE(cluster.wait_for_result(send_heartbeat()).ok());
+}
+
+TEST_F(NoisyLargeClusterTest, AShorterStallOfAZoneEvictsNoNode) {
+  std::vector<NodeIndex> zone;
+  for (NodeIndex node = 1; node < kNodeCount; node += 3) zone.push_back(node);
+  get_cluster().set_suspended(60, true);
+  get_cluster().run_for(100 * kMillisecond);
+
+  suspend_nodes(zone, 100 * kMillisecond);
+
+  EXPECT_THAT(list_primary_lps(get_configuration(), 60), testing::IsEmpty());
+  EXPECT_THAT(list_members(0, pb::Member::EVICTED), testing::IsEmpty());
+}
+
+TEST_F(LargeClusterTest, NoGatewayRegistersAgainAfterAGapOfAFailover) {
+  constexpr NodeIndex kLeaf = 20;
+  ClusterOptions options{.node_count = 160};
+  options.settings.set_lateness(0);
+  ScriptedCluster& cluster = start_cluster(options);
+  ASSERT_TRUE(wait_for_commit(kLeaf));
+  const auto write_heartbeat = [&] {
+    return write_batch(kLeaf,
+                       {.source = "gateway", .watermark = cluster.get_time()});
+  };
+  for (int count = 0; count < 2; ++count) {
+    ASSERT_TRUE(write_heartbeat().ok());
+    cluster.run_for(200 * kMillisecond);
+  }
+  int request_count = 0;
+  cluster.get_network().observe_messages<pb::RelayedHolds>(
+      [&](const pb::RelayedHolds&) { ++request_count; });
+
+  // No voter can take over meanwhile.
+  for (const bool is_suspended : {true, false}) {
+    for (NodeIndex voter = 0; voter < kMaxVoterCount; ++voter)
+      cluster.set_suspended(voter, is_suspended);
+    cluster.run_for(700 * kMillisecond);
+  }
+
+  EXPECT_TRUE(write_heartbeat().ok());
+  EXPECT_EQ(request_count, 0);
+}
+
+TEST_F(LargeClusterTest, AHoldDoesNotWaitForTheReplyToItsPredecessor) {
+  ScriptedCluster& cluster = start_cluster();
+  ASSERT_TRUE(wait_for_commit(1));
+  int request_count = 0;
+  cluster.get_network().observe_messages<pb::RelayedHolds>(
+      [&](const pb::RelayedHolds&) { ++request_count; });
+  cluster.set_suspended(0, true);
+
+  for (int index = 0; index < 70; ++index) {
+    submit_batch(
+        1, {.source = std::to_string(index), .watermark = cluster.get_time()});
+    cluster.run_for(kMillisecond);
+  }
+
+  // One for each heartbeat interval.
+  EXPECT_EQ(request_count, 3);
 }
 
 TEST_F(LargeClusterTest, ACloseBypassesAStalledRelay) {
