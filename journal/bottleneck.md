@@ -82,3 +82,30 @@ The car plant set no constant. In 30 days `framing-5` gains 92 jobs there, and `
 Over 30 days both name `framing-5`.
 
 An area keeps the order of the loads. Far from the constraint, the product would name the station that is nearest to it, however fast that is. So does the series of a what-if, since the product needs all stations on one node.
+
+## The critical path
+
+A prototype recorded every change of activity, and walked back from the last station's state at the end of the interval. It stays at a station that works, is down or is off shift.
+From a wait it moves to the station whose job ended that wait. A station's score is its working time on that path. It is not in the repository.
+
+These are the seeds 1000 to 1399, with three runs of each plant. The rules were chosen on the seeds 0 to 399. A cell has the share of the answers that name a station, and the share of those that are right.
+
+| Rule | 1 h | 8 h | 1 day | 7 days | 30 days |
+|---|---|---|---|---|---|
+| The first candidate | 100; 47 | 100; 58 | 100; 65 | 100; 67 | 100; 69 |
+| The longest time on the path | 100; 49 | 100; 70 | 100; 80 | 100; 87 | 100; 88 |
+| Only if that is twice the second | 54; 52 | 45; 75 | 42; 87 | 38; 97 | 38; 98 |
+| The first candidate, if decided; chosen | 0.2; 100 | 2.4; 93 | 4.3; 100 | 12; 97 | 17; 97 |
+
+The path is clearly better than the order by waits, but no interval reaches nine of ten. With a margin it does from a week on, and would then name two to three times as many plants.
+That needs the whole plant's changes of activity for the interval, read backwards, where a KPI query reads two states. We did not build it.
+
+## Naming a station
+
+`bottleneck` is now null unless the first candidate is *decided*:
+
+- Its tolerance is below 0.3. Over one hour, half of the sole candidates were wrong, and most had worked for 15 to 40 cycles beside one long stop.
+- It is the only candidate, or the logarithm of its estimated gain exceeds every other station's by 1 + 100 / √jobs.
+
+A margin over the other *candidates* stayed at about 92% however large we made it. The margin over all stations reached 95 to 97%.
+With 60 in place of 100, 91% of the answers over 8 h were right, which is too close to the limit. An area names its sole candidate, or the plant's bottleneck; that was not measured.

@@ -164,7 +164,7 @@ class Client:
     def get_kpis(
         self, start: Instant, end: Instant, *, step: Optional[str] = None
     ) -> dict[str, Any]:
-        """Each of several `bottleneck_candidates` may be the true `bottleneck`."""
+        """`bottleneck` is None if the data leaves `bottleneck_candidates` open."""
         target = _build_target("kpis", from_=start, to=end, step=step)
         return self._request_json("GET", target)
 

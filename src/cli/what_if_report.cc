@@ -97,13 +97,14 @@ std::string format_departure(const json& departure) {
 // Marks one that the runs do not separate from other stations.
 std::string format_bottleneck(const json& bottleneck) {
   const std::size_t count = bottleneck.value("candidates", json()).size();
+  if (bottleneck["object"].is_null() && count > 0) return "undetermined";
   return format_text(bottleneck["object"]) + (count > 1 ? " (uncertain)" : "");
 }
 
 std::string format_bottleneck_candidates(const json& bottleneck) {
   constexpr std::size_t kMaxNameCount = 10;
   const json names = bottleneck.value("candidates", json::array());
-  if (names.size() < 2) return "";
+  if (names.size() < (bottleneck["object"].is_null() ? 1U : 2U)) return "";
   std::string text = "any of these may gain most: " + format_text(names[0]);
   for (std::size_t index = 1; index < std::min(names.size(), kMaxNameCount);
        ++index)

@@ -48,6 +48,7 @@ plant::KpiReport Reader::derive_kpi_report(const plant::KpiTotals& from,
   };
   plant::assign_bottlenecks(get_definition(), from, to, list_active_times,
                             report);
+  select_first_candidates(report);
   report.plant.bottleneck_candidates.clear();
   for (plant::Kpis& kpis : report.areas) kpis.bottleneck_candidates.clear();
   return report;

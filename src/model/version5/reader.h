@@ -8,6 +8,13 @@ namespace twinwarp::version5 {
 class Reader : public PlantVersion {
  public:
   using PlantVersion::PlantVersion;
+
+  plant::KpiReport derive_kpi_report(const plant::KpiTotals& from,
+                                     const plant::KpiTotals& to) const override;
+
+ protected:
+  // The first candidate was the bottleneck, whether decided or not.
+  static void select_first_candidates(plant::KpiReport& report);
 };
 
 std::shared_ptr<const PlantVersion> create_reader(

@@ -96,13 +96,14 @@ PotentialForest compute_potentials(const PlantDefinition& plant,
   return forest;
 }
 
-// Sorts `candidates`, which are among `loads`, by their estimated gain.
-void sort_by_gain(const PlantDefinition& plant,
-                  std::span<const StationLoad> loads,
-                  std::vector<StationLoad>& candidates) {
+// Sorts `candidates`, which are among `loads`, by their estimated gain. Returns
+// the logarithm of the first one's gain over the highest other in `loads`.
+double sort_by_gain(const PlantDefinition& plant,
+                    std::span<const StationLoad> loads,
+                    std::vector<StationLoad>& candidates) {
   // A station that works 10% more gains about e times as much.
   constexpr double kWorkExponent = 10;
-  if (candidates.size() < 2) return;
+  if (candidates.size() < 2) return 0;
   const PotentialForest forest = compute_potentials(plant, loads);
   const auto get_position = [&](const StationLoad& load) {
     const auto entry = forest.find_position(get_entry_index(load.object));
@@ -119,18 +120,41 @@ void sort_by_gain(const PlantDefinition& plant,
     double& max = max_potentials.try_emplace(root, potential).first->second;
     max = std::max(max, potential);
   }
-  std::vector<std::pair<double, StationLoad>> gains;
-  for (const StationLoad& load : candidates) {
+  const auto estimate_gain = [&](const StationLoad& load) -> double {
     count_work_steps();
     const auto [root, potential] = get_position(load);
-    gains.emplace_back(potential - max_potentials[root] +
-                           kWorkExponent * std::log(load.working_share),
-                       load);
-  }
+    const auto max = max_potentials.find(root);
+    if (max == max_potentials.end()) return -INFINITY;
+    return potential - max->second +
+           kWorkExponent * std::log(load.working_share);
+  };
+  std::vector<std::pair<double, StationLoad>> gains;
+  gains.reserve(candidates.size());
+  for (const StationLoad& load : candidates)
+    gains.emplace_back(estimate_gain(load), load);
   std::ranges::stable_sort(gains, std::greater(),
                            [](const auto& entry) { return entry.first; });
   for (std::size_t index = 0; index < gains.size(); ++index)
     candidates[index] = gains[index].second;
+  double other_gain = -INFINITY;
+  for (const StationLoad& load : loads) {
+    if (load.object != candidates.front().object)
+      other_gain = std::max(other_gain, estimate_gain(load));
+  }
+  return gains.front().first - other_gain;
+}
+
+// `gain_margin` is a result of sort_by_gain. journal/bottleneck.md has the
+// measurements behind the constants.
+bool is_first_decided(const std::vector<StationLoad>& candidates,
+                      double gain_margin) {
+  // Beyond it, the load is that of a few jobs or of one long stop.
+  constexpr float kMaxTolerance = 0.3F;
+  if (candidates.empty() || candidates.front().tolerance >= kMaxTolerance)
+    return false;
+  return candidates.size() == 1 ||
+         gain_margin >
+             1 + 100 / std::sqrt(std::max(candidates.front().job_count, 1.0F));
 }
 
 // Returns them by falling load, and then by index.
@@ -161,13 +185,14 @@ std::vector<ObjectIndex> list_objects(const std::vector<StationLoad>& loads,
 
 }  // namespace
 
-std::vector<std::vector<ObjectIndex>> list_bottleneck_candidates(
+std::vector<BottleneckCandidates> list_bottleneck_candidates(
     const PlantDefinition& plant, std::span<const StationLoad> plant_loads,
     std::span<const StationLoad> area_loads) {
   std::vector<StationLoad> candidates = select_candidates(plant_loads);
-  sort_by_gain(plant, plant_loads, candidates);
-  std::vector<std::vector<ObjectIndex>> scopes = {
-      list_objects(candidates, kMaxPlantCandidateCount)};
+  const double gain_margin = sort_by_gain(plant, plant_loads, candidates);
+  const bool is_decided = is_first_decided(candidates, gain_margin);
+  std::vector<BottleneckCandidates> scopes = {
+      {list_objects(candidates, kMaxPlantCandidateCount), is_decided}};
   const StationLoad bottleneck =
       candidates.empty() ? StationLoad() : candidates.front();
   std::vector<std::vector<StationLoad>> areas(plant.areas.size());
@@ -176,12 +201,14 @@ std::vector<std::vector<ObjectIndex>> list_bottleneck_candidates(
   for (const std::vector<StationLoad>& loads : areas) {
     candidates = select_candidates(loads);
     // The plant's bottleneck is also its area's, unless an edit has moved it.
-    std::stable_partition(candidates.begin(), candidates.end(),
-                          [&](const StationLoad& load) {
-                            return load.object == bottleneck.object &&
-                                   load.milliseconds == bottleneck.milliseconds;
-                          });
-    scopes.push_back(list_objects(candidates, kMaxAreaCandidateCount));
+    const auto others = std::stable_partition(
+        candidates.begin(), candidates.end(), [&](const StationLoad& load) {
+          return load.object == bottleneck.object &&
+                 load.milliseconds == bottleneck.milliseconds;
+        });
+    scopes.push_back({list_objects(candidates, kMaxAreaCandidateCount),
+                      (is_decided && others != candidates.begin()) ||
+                          is_first_decided(candidates, /*gain_margin=*/0)});
   }
   return scopes;
 }

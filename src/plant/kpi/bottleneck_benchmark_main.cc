@@ -19,10 +19,10 @@ constexpr std::array kIntervalHours = {1, 8, 24, 168, 720};
 
 struct Score {
   int answer_count = 0;
-  // Those in which the bottleneck, or any candidate, is among the best.
+  // Those in which the first, or any candidate, is among the best.
   int right_count = 0;
   int covered_count = 0;
-  // Those with one candidate, and the right ones of them.
+  // Those with a bottleneck, and the right ones of them.
   int certain_count = 0;
   int certain_right_count = 0;
   std::size_t candidate_count = 0;
@@ -30,12 +30,12 @@ struct Score {
 
 void add_answer(const Kpis& kpis, const SpeedUpGains& gains, Score& score) {
   const std::vector<ObjectIndex>& candidates = kpis.bottleneck_candidates;
-  const bool is_right = gains.has_best_station({kpis.bottleneck.value()});
+  const bool is_right = gains.has_best_station({candidates.at(0)});
   ++score.answer_count;
   score.right_count += is_right ? 1 : 0;
   score.covered_count += gains.has_best_station(candidates) ? 1 : 0;
   score.candidate_count += candidates.size();
-  if (candidates.size() > 1) return;
+  if (!kpis.bottleneck) return;
   ++score.certain_count;
   score.certain_right_count += is_right ? 1 : 0;
 }

@@ -389,8 +389,9 @@ void assign_bottlenecks(
   for (std::size_t scope = 0; scope < scopes.size(); ++scope) {
     Kpis& kpis = scope == 0 ? report.plant : report.areas.at(scope - 1);
     kpis.bottleneck.reset();
-    if (!scopes[scope].empty()) kpis.bottleneck = scopes[scope].front();
-    kpis.bottleneck_candidates = std::move(scopes[scope]);
+    if (scopes[scope].is_decided)
+      kpis.bottleneck = scopes[scope].objects.front();
+    kpis.bottleneck_candidates = std::move(scopes[scope].objects);
   }
 }
 

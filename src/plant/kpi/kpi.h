@@ -152,7 +152,7 @@ struct Kpis {
   std::optional<double> oee;
   // Fractions that sum to 1, or all 0 for an empty interval.
   std::array<double, kActivityNames.size()> activity_shares{};
-  // Of list_bottleneck_candidates.
+  // Of list_bottleneck_candidates. Absent unless the first one is decided.
   std::optional<ObjectIndex> bottleneck;
   std::vector<ObjectIndex> bottleneck_candidates;
 };

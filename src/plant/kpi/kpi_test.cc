@@ -135,9 +135,9 @@ TEST(AreaKpiTest, BottleneckCountsOnlyTheTimeInTheArea) {
       {.time = 0, .stations = {{1, 0, 0}, {2, 1, 0}, {1, 1, 30}, {2, 1, 20}}},
       {.time = kSecond,
        .stations = {{1, 0, 30}, {2, 1, 20}, {1, 1, 50}, {2, 1, 40}}});
-  EXPECT_EQ(report.plant.bottleneck, 1);
-  EXPECT_EQ(report.areas[0].bottleneck, 1);
-  EXPECT_EQ(report.areas[1].bottleneck, 2);
+  EXPECT_EQ(report.plant.bottleneck_candidates.at(0), 1);
+  EXPECT_EQ(report.areas[0].bottleneck_candidates.at(0), 1);
+  EXPECT_EQ(report.areas[1].bottleneck_candidates.at(0), 2);
 }
 
 TEST(YieldTest, AreaCountsComponentsOnlyIfItHasNoBodies) {

@@ -1,5 +1,4 @@
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "plant/testing/random_shops.h"
@@ -42,7 +41,7 @@ TEST(StationLoadTest, BottleneckIsTheStationWhoseSpeedUpGainsMost) {
         };
         TestPlant plant(text);
         EXPECT_EQ(
-            measure_steady_state(plant).bottleneck,
+            measure_steady_state(plant).bottleneck_candidates.at(0),
             count_jobs_with_faster("short") > count_jobs_with_faster("long")
                 ? 0
                 : 1)
@@ -69,26 +68,47 @@ TEST(StationLoadTest, FirstLaneIsTheBottleneckOnlyIfAllLanesAreBusy) {
 
 TEST(StationLoadTest, StationsThatStoresDecoupleAreNotTheBottleneck) {
   TestPlant plant(read_example("car-plant"), Mode::kForecast);
-  EXPECT_EQ(plant.measure_until(14 * kDay).plant.bottleneck,
+  EXPECT_EQ(plant.measure_until(14 * kDay).plant.bottleneck_candidates.at(0),
             plant.get_definition().find_object("framing-5"));
 }
 
-TEST(StationLoadTest, OneShiftOfABalancedPlantHasItsBottleneckAsACandidate) {
+TEST(StationLoadTest, OneShiftOfABalancedPlantGivesItsBottleneckOrNone) {
   TestPlant plant(read_example("car-plant"), Mode::kForecast);
-  EXPECT_THAT(
-      plant.measure_until(8 * kHour).plant.bottleneck_candidates,
-      testing::Contains(plant.get_definition().find_object("framing-5")));
+  const auto expected = plant.get_definition().find_object("framing-5");
+  EXPECT_THAT(plant.measure_until(8 * kHour).plant.bottleneck_candidates,
+              testing::Contains(expected));
+  TestPlant measured(read_example("car-plant"), Mode::kForecast);
+  for (int shift = 1; shift <= 21; ++shift) {
+    EXPECT_THAT(measured.measure_until(shift * 8 * kHour).plant.bottleneck,
+                testing::AnyOf(expected, std::nullopt))
+        << "shift=" << shift;
+  }
 }
 
-// Known issue: In a balanced plant, `bottleneck` can name the wrong station.
-TEST(StationLoadTest, OnlyCandidateOfAnHourIsTheStationThatGainsMost) {
+TEST(StationLoadTest, OnlyCandidateOfAnHourWithALongStopIsNoBottleneck) {
   const std::string file = RandomShops(1555).draw_file();
   TestPlant plant(file, Mode::kForecast, /*seed=*/100);
   const Kpis kpis = plant.run_until(kDay).measure_until(kDay + kHour).plant;
-  const bool is_right_or_uncertain =
-      kpis.bottleneck_candidates.size() > 1 ||
-      SpeedUpGains(file, 10 * kDay).has_best_station({kpis.bottleneck.value()});
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_right_or_uncertain), "");
+  EXPECT_FALSE(SpeedUpGains(file, 10 * kDay)
+                   .has_best_station(kpis.bottleneck_candidates));
+  EXPECT_EQ(kpis.bottleneck, std::nullopt);
+}
+
+TEST(StationLoadTest, NamedBottlenecksOfRandomPlantsGainMost) {
+  int named_count = 0;
+  int right_count = 0;
+  for (std::uint64_t seed = 3000; seed < 3060; ++seed) {
+    const std::string file = RandomShops(seed).draw_file();
+    TestPlant plant(file, Mode::kForecast, /*seed=*/100);
+    const Kpis kpis = plant.run_until(kWeek).measure_until(2 * kWeek).plant;
+    if (!kpis.bottleneck) continue;
+    ++named_count;
+    right_count +=
+        SpeedUpGains(file, 10 * kDay).has_best_station({*kpis.bottleneck}) ? 1
+                                                                           : 0;
+  }
+  EXPECT_GE(named_count, 3);
+  EXPECT_GE(10 * right_count, 9 * named_count);
 }
 
 TEST(StationLoadTest, BusiestStationIsNoBottleneckIfItOnlyFillsAStore) {
@@ -97,15 +117,16 @@ TEST(StationLoadTest, BusiestStationIsNoBottleneckIfItOnlyFillsAStore) {
     TestPlant plant(file, Mode::kForecast);
     const Kpis kpis = plant.measure_until(30 * kDay).plant;
     EXPECT_TRUE(SpeedUpGains(file, 10 * kDay)
-                    .has_best_station({kpis.bottleneck.value()}))
+                    .has_best_station({kpis.bottleneck_candidates.at(0)}))
         << "seed=" << seed;
   }
 }
 
 TEST(StationLoadTest, ClearlySlowestStationIsTheOnlyCandidate) {
   TestPlant plant(format_two_calendar_plant(true, 20, 50));
-  EXPECT_THAT(plant.measure_until(8 * kHour).plant.bottleneck_candidates,
-              testing::ElementsAre(0));
+  const Kpis kpis = plant.measure_until(8 * kHour).plant;
+  EXPECT_THAT(kpis.bottleneck_candidates, testing::ElementsAre(0));
+  EXPECT_EQ(kpis.bottleneck, 0);
 }
 
 TEST(StationLoadTest, CandidatesOfAShiftHaveTheStationThatGainsMost) {

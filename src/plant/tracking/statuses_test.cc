@@ -134,7 +134,7 @@ TEST(StatusTest, CountedStationThatIsSlowerThanItsModelIsTheBottleneck) {
   add_counter_samples(
       plant, "seal.counter",
       {.cycle_time = 80 * kSecond, .period = kSecond, .delay = kMinute}, kHour);
-  EXPECT_EQ(plant.measure_until(kHour).plant.bottleneck,
+  EXPECT_EQ(plant.measure_until(kHour).plant.bottleneck_candidates.at(0),
             plant.get_definition().find_object("weld"));
 }
 

@@ -86,9 +86,12 @@ void complete_period(const plant::PlantDefinition& definition,
   // Unlike clear_loads, this frees the memory.
   std::string().swap(*period.mutable_loads());
   plant::pool_lane_loads(definition, loads);
-  for (const auto& objects :
-       plant::list_bottleneck_candidates(definition, loads, loads))
-    period.add_scopes()->mutable_objects()->Add(objects.begin(), objects.end());
+  for (const auto& [objects, is_decided] :
+       plant::list_bottleneck_candidates(definition, loads, loads)) {
+    pb::BottleneckEstimates::Candidates& scope = *period.add_scopes();
+    scope.mutable_objects()->Add(objects.begin(), objects.end());
+    scope.set_is_decided(is_decided);
+  }
 }
 
 void complete_due_orders(pb::RunResult& result) {

@@ -73,6 +73,10 @@ void append_bottleneck(const BottleneckCounts& counts, int replication_count,
   for (const auto& [object, count] : counts) {
     if (count.first_count > mode.second) mode = {object, count.first_count};
   }
+  // A series has the highest load instead, and no candidates.
+  if (max_candidate_count > 0 &&
+      2 * static_cast<int>(mode.second) <= replication_count)
+    mode = {plant::kNoObject, 0};
   estimates.add_objects(mode.first);
   estimates.add_probabilities(static_cast<float>(mode.second) /
                               static_cast<float>(replication_count));
@@ -272,7 +276,7 @@ void ResultAggregator::count_bottlenecks(const pb::RunResult& run,
       count_work_steps(candidates.size());
       for (int rank = 0; rank < candidates.size(); ++rank) {
         BottleneckCount& count = counts[candidates[rank]];
-        if (rank == 0) ++count.first_count;
+        if (rank == 0 && scopes[scope].is_decided()) ++count.first_count;
         ++count.candidate_count;
         count.rank_sum += rank;
       }

@@ -65,10 +65,11 @@ BottleneckEstimate get_bottleneck(const pb::KpiTable& table, View view,
                                                  : table.baseline_bottlenecks();
   if (std::cmp_greater_equal(row, estimates.probabilities_size())) return {};
   const float probability = estimates.probabilities(static_cast<int>(row));
-  if (probability == 0) return {};
-  BottleneckEstimate estimate = {
-      estimates.objects(static_cast<int>(row)),
-      convert_to_shortest_double(probability).value_or(0)};
+  BottleneckEstimate estimate;
+  if (probability > 0) {
+    estimate = {estimates.objects(static_cast<int>(row)),
+                convert_to_shortest_double(probability).value_or(0)};
+  }
   if (!estimates.candidates().empty()) {
     const auto& objects = estimates.candidates(static_cast<int>(row)).objects();
     estimate.candidates.assign(objects.begin(), objects.end());

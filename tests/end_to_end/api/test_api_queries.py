@@ -90,7 +90,7 @@ def test_kpis_equal_the_closed_form(line_api, fault_time):
     assert report["plant"]["jobs_per_hour"] == pytest.approx(12_000)
     assert report["plant"]["work_in_progress"] == pytest.approx(3, rel=0.01)
     assert report["plant"]["lead_time_seconds"] == pytest.approx(0.9, rel=0.01)
-    assert report["plant"]["bottleneck"] == "seal"
+    assert report["plant"]["bottleneck_candidates"][0] == "seal"
     assert [step["plant"]["job_count"] for step in report["steps"]] == [5, 5]
 
     weld = line_api.get_json("/v1/kpis", object="weld", **interval)["object"]

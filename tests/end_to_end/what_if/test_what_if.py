@@ -166,7 +166,7 @@ def test_csv_matches_the_json_and_keeps_text_as_text(api, tmp_path):
     baseline_means = [float(row["baseline_mean"]) for row in intervals]
     assert baseline_means == series["oee"]["baseline"]["mean"]
     bottleneck = next(row for row in rows if row["kpi"] == "bottleneck")
-    assert bottleneck["object"] == result["plant"]["bottleneck"]["object"]
+    assert bottleneck["object"] == (result["plant"]["bottleneck"]["object"] or "")
 
 
 @pytest.mark.parametrize(

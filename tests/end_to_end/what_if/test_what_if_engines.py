@@ -61,7 +61,7 @@ def test_period_beyond_the_window_has_its_own_bottleneck(api):
         shared_run_counts.append(scenario["execution"]["shared_run_count"])
 
         extension = scenario["result"]["extension"]
-        assert extension["overall"]["plant"]["bottleneck"]["object"] == "weld"
+        assert extension["overall"]["plant"]["bottleneck"]["candidates"][0] == "weld"
         assert extension["beyond"]["plant"]["bottleneck"] == {
             "object": "paint",
             "probability": 1,

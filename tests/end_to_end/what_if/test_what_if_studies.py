@@ -186,10 +186,12 @@ def test_bottleneck_has_the_candidates_that_the_data_does_not_separate(start_clu
     assert kpis["plant"]["bottleneck_candidates"] == ["s2", "s0"]
     assert kpis["areas"]["plant"]["bottleneck_candidates"] == ["s2", "s0"]
     result = run_scenario(api, horizon="8h", replications=2)["result"]
-    assert result["plant"]["bottleneck"]["candidates"] == ["s2", "s0"]
+    assert kpis["plant"]["bottleneck"] is None
+    expected = {"object": None, "probability": 0, "candidates": ["s2", "s0"]}
+    assert result["plant"]["bottleneck"] == expected
 
     report = run_twinwarp("what-if", "--url", cluster.url).stdout
-    assert "bottleneck: s2 (uncertain)\nany of these may gain most: s2, s0;" in report
+    assert "bottleneck: undetermined\nany of these may gain most: s2, s0;" in report
     options = ("--url", cluster.url, "--set", "s0:cycle_time=50s")
     report = run_twinwarp("what-if", *options).stdout
     assert "bottleneck: s2\n" in report and "any of these" not in report

@@ -68,7 +68,9 @@ export function BottleneckCell(props: {
       <span class="note">in {formatRunCount(value.probability, runCount)}</span>
       <BottleneckCandidates names={value.candidates} />
     </>
-  ) : null;
+  ) : (
+    <BottleneckCandidates names={value?.candidates} />
+  );
 }
 
 export function KpiTable(props: { scope: Scope; runCount: number }): VNode {
