@@ -90,7 +90,8 @@ class HttpClient::Implementation {
 };
 
 HttpClient::HttpClient(ClientOptions options)
-    : implementation_(std::make_unique<Implementation>(std::move(options))) {}
+    : options_(options),
+      implementation_(std::make_unique<Implementation>(std::move(options))) {}
 HttpClient::HttpClient(HttpClient&&) noexcept = default;
 HttpClient& HttpClient::operator=(HttpClient&&) noexcept = default;
 HttpClient::~HttpClient() = default;

@@ -56,6 +56,8 @@ class HttpClient {
   HttpClient& operator=(HttpClient&&) noexcept;
   ~HttpClient();
 
+  const ClientOptions& get_options() const { return options_; }
+
   // Succeeds for any HTTP status. `target` is a path and query string.
   absl::StatusOr<ClientResponse> send_request(
       std::string_view method, std::string_view target,
@@ -77,6 +79,7 @@ class HttpClient {
 
  private:
   class Implementation;
+  ClientOptions options_;
   std::unique_ptr<Implementation> implementation_;
 };
 

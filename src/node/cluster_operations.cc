@@ -184,16 +184,38 @@ void add_lost_participants(HttpClient& client, std::set<NodeIndex>& nodes) {
   }
 }
 
-absl::Status check_lost_node(HttpClient& client, NodeIndex node,
-                             Duration timeout) {
+// Sends the requests concurrently, since each waits for the probe of its node.
+// Returns kUnavailable only if no request has another error.
+absl::Status send_declarations(const ClientOptions& options,
+                               const std::set<NodeIndex>& nodes,
+                               std::string_view query) {
+  std::vector<std::future<absl::Status>> results;
+  results.reserve(nodes.size());
+  // Each request takes several of a process's 1,024 file descriptors.
+  constexpr std::size_t kMaxRequestCount = 64;
+  for (const NodeIndex node : nodes) {
+    if (results.size() >= kMaxRequestCount)
+      results[results.size() - kMaxRequestCount].wait();
+    results.push_back(std::async(std::launch::async, [&, node] {
+      return HttpClient(options)
+          .request_json("PUT", fmt::format("/v1/nodes/{}/lost?{}", node, query))
+          .status();
+    }));
+  }
+  absl::Status outcome;
+  for (auto& result : results) {
+    absl::Status status = result.get();
+    if (!status.ok() && !absl::IsUnavailable(status)) return status;
+    outcome.Update(status);
+  }
+  return outcome;
+}
+
+absl::Status check_lost_nodes(const ClientOptions& options,
+                              const std::set<NodeIndex>& nodes,
+                              Duration timeout) {
   const absl::Status status = retry_until_available(
-      [&] {
-        return client
-            .request_json("PUT",
-                          fmt::format("/v1/nodes/{}/lost?dry_run=1", node))
-            .status();
-      },
-      timeout);
+      [&] { return send_declarations(options, nodes, "dry_run=1"); }, timeout);
   // The nodes of an earlier release refuse the parameter.
   return absl::StrContains(status.message(), "unknown query parameter")
              ? absl::OkStatus()
@@ -412,25 +434,14 @@ absl::Status declare_nodes_lost(HttpClient& client,
     }
   }
   if (distinct_nodes.size() > 1) {
-    for (const NodeIndex node : distinct_nodes)
-      TWINWARP_RETURN_IF_ERROR(check_lost_node(client, node, timeout));
+    TWINWARP_RETURN_IF_ERROR(
+        check_lost_nodes(client.get_options(), distinct_nodes, timeout));
   }
   // The register may need all of the declarations before it can record one.
-  const std::uint64_t command_id = generate_random_id();
+  const std::string query = fmt::format("command_id={}", generate_random_id());
   return retry_until_available(
       [&] {
-        absl::Status outcome;
-        for (const NodeIndex node : nodes) {
-          absl::Status status =
-              client
-                  .request_json("PUT",
-                                fmt::format("/v1/nodes/{}/lost?command_id={}",
-                                            node, command_id))
-                  .status();
-          if (!status.ok() && !absl::IsUnavailable(status)) return status;
-          outcome.Update(status);
-        }
-        return outcome;
+        return send_declarations(client.get_options(), distinct_nodes, query);
       },
       timeout);
 }

@@ -1,10 +1,12 @@
 """A node index belongs to one disk, and a failed declare-lost has no effect."""
 
 import contextlib
+import http.server
 import json
 import shutil
 import signal
 import subprocess
+import threading
 import time
 
 from local_cluster import BINARY, run_twinwarp, send_request, wait_until
@@ -50,6 +52,27 @@ def test_refused_loss_declaration_declares_none_of_its_nodes(start_cluster):
 
     assert "the limit is two" in result.stderr
     assert cluster.get_json("/v1/status")["lost_nodes"] == [5]
+
+
+def test_loss_declarations_do_not_wait_for_each_other():
+    barrier = threading.Barrier(2, timeout=20)
+    queries = []
+
+    class Handler(http.server.BaseHTTPRequestHandler):
+        def do_PUT(self):
+            barrier.wait()
+            queries.append(self.path.split("?")[1].split("=")[0])
+            self.send_response(204)
+            self.end_headers()
+
+    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        url = f"http://127.0.0.1:{server.server_port}"
+        arguments = ("--url", url, "--node", 5, "--node", 6, "--timeout=1s")
+        run_twinwarp("cluster", "declare-lost", *arguments)
+        server.shutdown()
+
+    assert queries == ["dry_run"] * 2 + ["command_id"] * 2
 
 
 def test_former_machine_reports_that_it_was_replaced(start_cluster, tmp_path):
