@@ -8,4 +8,4 @@
 - **Wrong guess.** [The earlier fix](due_orders_follow_wrong_bodies.md) expected that asking all exits would be too slow, since it keeps their tiles in one group.
   A run of 4 h of the reference plant, with 400 due orders of one source, took 5.3 and 6.0 CPU seconds, and 5.9 and 5.9 before (a busy machine).
 - **Tests.** `test_order_on_a_parallel_line_ships_on_time` and `test_order_that_ships_before_it_gets_its_due_time_is_on_time`.
-- **Cost.** One event for each pair of an exit and a source with due times. The reference plant has 600 exits.
+- **Cost.** One event for each exit, and one for each source with due times. The first version had one for each pair, so the first exit now relays the request.

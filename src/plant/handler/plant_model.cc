@@ -20,6 +20,7 @@
 #include "plant/inventory/gate_settlement.h"
 #include "plant/kpi/disagreement.h"
 #include "plant/kpi/observed_time.h"
+#include "plant/orders/due_orders.h"
 #include "plant/orders/orders.h"
 #include "plant/resources/availability.h"
 #include "plant/resources/crews.h"
@@ -131,7 +132,7 @@ void dispatch_message(Step& step, const Event& event, const Message& message) {
     case MessageKind::kFormerExit:
       return update_former_exit(step, message.part.id, message.flag);
     case MessageKind::kExitLogRequest:
-      return step.set_tracking_flag(kLogsExits, true);
+      return start_exit_log(step, message.flag);
     case MessageKind::kSupplyQuery:
     case MessageKind::kSurvey:
     case MessageKind::kSurveyReply:

@@ -157,9 +157,22 @@ void apply_due_change(Step& step, const DueChange& change) {
 
 void request_exit_logs(Step& step) {
   if (!has_due_times(step.get_view())) return;
-  // A correction, a reader or an edit can take a body to any exit.
-  for (const ObjectIndex exit : list_exits(step.get_plant()))
-    step.send_message(exit, 0, {.kind = MessageKind::kExitLogRequest});
+  // A correction, a reader or an edit can take a body to any exit. The first
+  // tells the others, once for all sources.
+  const std::vector<ObjectIndex> exits = list_exits(step.get_plant());
+  if (exits.empty()) return;
+  step.send_message(exits.front(), 0,
+                    {.kind = MessageKind::kExitLogRequest, .flag = true});
+}
+
+void start_exit_log(Step& step, bool notifies_other_exits) {
+  if (step.get_core().has_tracking_flag(kLogsExits)) return;
+  step.set_tracking_flag(kLogsExits, true);
+  if (!notifies_other_exits) return;
+  for (const ObjectIndex exit : list_exits(step.get_plant())) {
+    if (exit != step.get_index())
+      step.send_message(exit, 0, {.kind = MessageKind::kExitLogRequest});
+  }
 }
 
 std::vector<Reading> create_exit_log_readings(const PlantDefinition& plant,

@@ -27,6 +27,8 @@ inline bool is_exit(const ObjectDefinition& object) {
 // On a source with due times in a forecast: makes all exits log their
 // departures.
 void request_exit_logs(Step& step);
+// Handles kExitLogRequest.
+void start_exit_log(Step& step, bool notifies_other_exits);
 
 // Of a reading of Parameter::kFork that makes its object log its departures.
 inline constexpr std::uint32_t kExitLogSequence = 1U << 30;
