@@ -16,16 +16,20 @@
 
 ## Causes and fixes
 
-Two [traced runs on 160 machines](../large-run.md#second-series-on-160-machines) logged each wave, each placement and each slow request. The model of many nodes showed only the two epochs of a cut.
+Three [traced runs on 160 machines](../large-run.md#second-series-on-160-machines) logged each wave, each placement and each slow request. The model of many nodes showed only the two epochs of a cut.
 
 | Cause | Evidence | Fix | Test |
 |---|---|---|---|
 | The stall after new terms was the gateways' [registration of their holds](gateways_register_again_after_failover.md) | See there | | |
 | The relays were neighbors, so some logs had only relays, which also took over each other's LPs | The gateways of nodes 153 to 159 were the oldest in most phases. Node 155 led 64 LPs, and was last in both recoveries of the zone, after over 1 s. | Every eighth node is a relay. It gets no LPs of a noisier node, and a starved one is replaced. | `TreeTest`, `PrimarySelectionTest.ARelayGetsNoPartOfALargeShare` |
 | A share of 33 LPs did not fit on two substitutes, whose limit was 48 | Starved nodes kept one LP, so each wave waited for them | The limit is rounded up | `ANoisyNodeKeepsNoneOfAnUnevenShare` |
-| Each epoch made all moves to quieter nodes, and all returns | One demotion began 54 terms. They caused a false alarm 1 s later, whose epoch began 23. | After a failure, a tenth of the nodes take part in such moves, and a twentieth in returns; none within 3 s of an activation | `NoisyLargeClusterTest.ADemotionMovesTheLpsOfOnlyAFewOtherNodes` |
+| Each epoch made all moves to quieter nodes, and all returns | One demotion began 54 terms. A false alarm 1 s later began 23. | After a failure, a tenth of the nodes take part in such moves, and a twentieth in returns | `NoisyLargeClusterTest.ADemotionMovesTheLpsOfOnlyAFewOtherNodes` |
 | A backlog saturated most primaries for a moment, which ended all demotions and cleared the stall scores | 76 terms returned LPs to the starved nodes, and 66 moved them away 15 s later | Only clusters below 32 nodes do that | `SaturationReturnsNoLpToADemotedNode` |
 | A zone was first demoted and then evicted | 71 and 99 terms, 0.5 s apart | From 32 nodes on, a zone of which most is silent is evicted at once | `TheCutOfAZoneTakesOneEpoch` |
+| A silence of 240 ms started an epoch that cost 400 ms or more, and often the next | Without an epoch, the lag of the first and third runs stayed under 1.4 s. The third had ten epochs in 8 s. | Above 100 nodes, the timeouts grow with the objects of a node: a silence of 450 ms on 160 | `LargeClusterTest.NodesOfALargePlantGetLongerTimeouts` |
+
+**What failed.** Commit 05305fad made no optional moves within 3 s of an activation. A false alarm then left its noisy primary in place, and its recovery of 20 to 40 ms shortened the timeouts that follow the recoveries.
+That run had 66 epochs, against 37 and 41 in the two before it, on other machines. The rule was removed.
 
 **The return of a zone still takes two epochs or more.** We did not split the return of its primaries: that epoch began 146 terms and added 0.8 s, while one with 20 terms adds about 0.5 s. The join before it added 2.3 s, because one node's recovery took 1 s.
 

@@ -29,14 +29,27 @@ struct NodeContext {
   const pb::Settings& get_settings() const { return genesis.settings(); }
   // The setting, as lengthened on busy machines.
   Duration get_failure_timeout() const {
-    return backoff.get_timeout(get_settings().failure_timeout());
+    return std::max(backoff.get_timeout(get_settings().failure_timeout()),
+                    get_large_plant_timeout());
+  }
+  // With many nodes of thousands of objects, any epoch delays commit by half of
+  // this, however short its recovery. So a shorter silence is not worth one.
+  // See journal/bugs/large_cluster_lag_exceeds_bound.md.
+  Duration get_large_plant_timeout() const {
+    constexpr std::uint32_t kMinMemberCount = 101;
+    constexpr Duration kTimeoutPerObject = 200 * kMicrosecond;
+    if (member_count < kMinMemberCount) return 0;
+    return std::min(
+        3 * get_settings().failure_timeout(),
+        kTimeoutPerObject * std::ssize(model.object_lps) / member_count);
   }
   // The silence after which any primary loses that role.
   Duration get_silence_timeout() const { return get_failure_timeout() / 2; }
   // The same for a primary that a wave waits for.
   Duration get_takeover_timeout() const {
     return std::min(
-        backoff.get_takeover_timeout(get_settings().failure_timeout()),
+        std::max(backoff.get_takeover_timeout(get_settings().failure_timeout()),
+                 get_large_plant_timeout() / 2),
         get_silence_timeout());
   }
   // The same for the coordinator, whose successor restarts all primaries.

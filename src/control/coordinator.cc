@@ -31,8 +31,6 @@ constexpr Duration kRecountDuration = 500 * kMillisecond;
 // The delay is also at least this many recoveries.
 constexpr Duration kPrimaryReturnDelay = kSecond;
 constexpr int kPrimaryReturnFactor = 50;
-// After an activation, a large cluster's gateways need this long to catch up.
-constexpr Duration kSettlingDuration = 3 * kSecond;
 constexpr Duration kSupervisionInterval = 20 * kMillisecond;
 // If a wave waits for more, the cause is common, and probes would add to it.
 constexpr std::size_t kMaxProbedPrimaryCount = 6;
@@ -82,16 +80,12 @@ Coordinator::Handover Coordinator::create_handover() {
 }
 
 // Commit already trails after a failure, and waits for the slowest new term.
-// The new terms also cause the silences that end the next epoch.
 std::optional<MoveLimits> Coordinator::find_move_limits() const {
   const std::size_t member_count = context_.get_member_count();
   if (member_count < kLargeClusterNodeCount ||
       !membership_.has_suspects(configuration_)) {
     return std::nullopt;
   }
-  if (!driver_ ||
-      machine_.get_phase_age(context_.get_running_time()) < kSettlingDuration)
-    return MoveLimits{0, 0};
   return MoveLimits{std::max<std::size_t>(member_count / 20, 3),
                     member_count / 10};
 }

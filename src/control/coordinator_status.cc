@@ -75,6 +75,7 @@ pb::ClusterStatus Coordinator::get_status(
 
   bool is_healthy = are_sources_current && !driver_->is_stalled() &&
                     !membership_.has_suspects(configuration_) &&
+                    !membership_.has_silent_member() &&
                     status.missing_segment_count() == 0 &&
                     status.now() - status.commit_point() <
                         std::max(kCurrentSourceLag,

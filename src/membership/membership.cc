@@ -209,10 +209,10 @@ std::vector<pb::Member> Membership::finish_health_check(
   const Time now = context_.get_running_time();
   // Its demotion and its eviction would each restart all terms.
   if (const auto zone = find_silent_zone(context_.get_silence_timeout())) {
-    for (const NodeIndex silent :
+    for (const NodeIndex suspect :
          detector_.list_silent_nodes(context_.get_heartbeat_interval())) {
-      if (nodes_.at(silent).member.zone() == *zone)
-        detector_.mark_failed(silent);
+      if (nodes_.at(suspect).member.zone() == *zone)
+        detector_.mark_failed(suspect);
     }
   }
   // The timeouts of a zone's nodes end one after another, and the last ones
@@ -250,7 +250,12 @@ std::vector<pb::Member> Membership::finish_health_check(
     } else if (may_join ||
                (!node.is_evicted &&
                 detector_.get_probe(index).reply_time >= check_start_time_)) {
-      node.member = detector_.get_probe(index).member;
+      const pb::Member& member = detector_.get_probe(index).member;
+      // A replacement has none of its predecessor's faults.
+      if (node.member.incarnation() != 0 &&
+          member.disk_id() != node.member.disk_id())
+        node = {};
+      node.member = member;
       node.is_evicted = false;
     }
   }
@@ -369,6 +374,17 @@ void Membership::relieve_node(NodeIndex node) {
   relief.start_period(now, factor * kInitialRelief, factor * kReliefLimit);
   spdlog::warn("node {} is slow or its disk is full: relieved for {}", node,
                format_duration(relief.duration));
+}
+
+// A whole period under each new coordinator might never end.
+void Membership::continue_relief(NodeIndex index) {
+  Node& node = nodes_.at(index);
+  const Time degraded_time = node.degraded_time;
+  relieve_node(index);
+  if (degraded_time == kInfinitePast) return;
+  node.degraded_time = degraded_time;
+  node.relief.end_time =
+      std::min(node.relief.end_time, degraded_time + node.relief.duration);
 }
 
 void Membership::set_awaited_primaries(std::vector<NodeIndex> nodes,
@@ -523,7 +539,7 @@ void Membership::adopt_configuration(const pb::Configuration& configuration) {
     node.is_drained = member.state() == pb::Member::DRAINED;
     node.demotion_time =
         member.is_demoted() ? context_.get_running_time() : kInfinitePast;
-    if (member.state() == pb::Member::RELIEVED) relieve_node(member.index());
+    if (member.state() == pb::Member::RELIEVED) continue_relief(member.index());
     // The voters have waited this long for the previous coordinator.
     if (member.is_silent() || member.index() == configuration.coordinator())
       detector_.suspect_node(member.index(), context_.get_silence_timeout());

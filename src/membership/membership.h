@@ -67,6 +67,13 @@ class Membership {
   std::set<NodeIndex> list_reported_suspects() const;
   // Whether a failure must end the epoch `current` at once.
   bool has_suspects(const pb::Configuration& current) const;
+  // Whether a member has been silent for the setting failure_timeout. On busy
+  // machines, that precedes any change of the epoch by seconds.
+  bool has_silent_member() const {
+    return !detector_
+                .list_silent_nodes(context_.get_settings().failure_timeout())
+                .empty();
+  }
   // Whether more peers than may be faulty have recently found this node silent.
   // True at most once in kDemotionDuration, in case the peers are the cause.
   bool take_own_demotion();
@@ -143,6 +150,8 @@ class Membership {
   void relieve_degraded_nodes(const pb::Configuration& current);
   // Moves the LPs off `node` for a while, unless too few nodes would remain.
   void relieve_node(NodeIndex node);
+  // For a node that another coordinator has relieved.
+  void continue_relief(NodeIndex index);
   bool is_degraded(const Node& node) const;
   std::size_t count_relieved() const;
   std::map<NodeIndex, pb::Member::State> choose_states(

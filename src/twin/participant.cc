@@ -64,12 +64,15 @@ void Participant::tick() {
   const bool is_connected =
       epoch_ && epoch_->is_connected() && state_.view.quorum_status.ok();
   state_.view.is_connected = is_connected && epoch_->is_active();
+  // This node may have missed a decrease of the setting.
+  const Duration timeout =
+      std::min(context_.get_failure_timeout(), kDirectiveTimeout);
   if (is_connected && now - state_.view.directive_time < kDirectiveTimeout) {
-    next_join_time_ = now + context_.get_failure_timeout();
+    next_join_time_ = now + timeout;
     join_interval_ = 0;
   } else if (now >= next_join_time_) {
     join_interval_ =
-        std::max(context_.get_failure_timeout() * 4 / 5,
+        std::max(timeout * 4 / 5,
                  std::min(2 * join_interval_,
                           context_.get_member_count() * kJoinIntervalPerNode));
     next_join_time_ = now + join_interval_;

@@ -50,6 +50,41 @@ TEST_F(LargeClusterTest, NoPrimaryOfOver400MembersGrants) {
   }
 }
 
+TEST_F(LargeClusterTest, NodesOfALargePlantGetLongerTimeouts) {
+  ScriptedCluster cluster;
+  Stub& stub = cluster.start_stub(0);
+  PartitionedModel model;
+  model.object_lps.resize(750'000);
+  const NodeContext& base = stub.context;
+  const NodeContext context{base.self,
+                            base.configured_node_count,
+                            base.memory_budget_bytes,
+                            base.block_source_bytes,
+                            base.has_unbounded_optimism,
+                            base.genesis,
+                            model,
+                            base.clock,
+                            base.network,
+                            base.storage,
+                            base.messenger,
+                            base.tasks,
+                            base.backoff,
+                            base.versions,
+                            base.models};
+  const auto get_timeouts = [&](std::uint32_t member_count) {
+    context.member_count = member_count;
+    stub.backoff.set_cluster_size(model.object_lps.size(), member_count);
+    // Recoveries that take no time.
+    for (int count = 0; count < 5; ++count) stub.backoff.record_activation();
+    return std::pair(context.get_silence_timeout() / kMillisecond,
+                     context.get_takeover_timeout() / kMillisecond);
+  };
+
+  EXPECT_THAT(get_timeouts(80), testing::Pair(150, 150));
+  EXPECT_THAT(get_timeouts(160), testing::Pair(450, 450));
+  EXPECT_EQ(get_timeouts(500).first, 750);
+}
+
 TEST_F(LargeClusterTest, TwoSuspectsDoNotMakeTheCoordinatorProbeTheirZone) {
   ClusterOptions options{.node_count = 24};
   for (NodeIndex node = 0; node < options.node_count; ++node)
@@ -113,27 +148,28 @@ TEST_F(NoisyLargeClusterTest, ADemotionMovesTheLpsOfOnlyAFewOtherNodes) {
   EXPECT_THAT(list_primary_lps(get_configuration(), 60), testing::IsEmpty());
   EXPECT_LT(list_primaries(get_configuration()).size(), primary_count - 1);
   EXPECT_LE(count_new_terms(), 8);
-
-  // The second follows so soon that it moves no other LP.
-  suspend_nodes({56}, 300 * kMillisecond);
-  EXPECT_THAT(list_primary_lps(get_configuration(), 56), testing::IsEmpty());
-  EXPECT_LE(count_new_terms(), 2);
 }
 
 TEST_F(NoisyLargeClusterTest, AReturnThatAFailureHasPostponedStillFollows) {
   ScriptedCluster& cluster = get_cluster();
-  cluster.stop_nodes({20});
+  const std::vector<NodeIndex> nodes = {20, 40};
+  const auto count_primaries = [&] {
+    return std::ranges::count_if(nodes, [this](NodeIndex node) {
+      return list_primary_lps(get_configuration(), node).size() >= 2;
+    });
+  };
+  cluster.stop_nodes(nodes);
   cluster.run_for(2 * kSecond);
-  cluster.start_nodes({20});
-  ASSERT_TRUE(cluster.run_until(
-      5 * kSecond, [&] { return is_participant(get_configuration(), 20); }));
+  cluster.start_nodes(nodes);
+  ASSERT_TRUE(cluster.run_until(5 * kSecond, [&] {
+    return list_members(0, pb::Member::EVICTED).empty();
+  }));
   cluster.run_for(500 * kMillisecond);
   suspend_nodes({60}, 300 * kMillisecond);
-  ASSERT_THAT(list_primary_lps(get_configuration(), 20), testing::IsEmpty());
+  ASSERT_LT(count_primaries(), 2);
 
-  EXPECT_TRUE(cluster.run_until(5 * kSecond, [&] {
-    return !list_primary_lps(get_configuration(), 20).empty();
-  }));
+  EXPECT_TRUE(
+      cluster.run_until(5 * kSecond, [&] { return count_primaries() == 2; }));
 }
 
 TEST_F(NoisyLargeClusterTest, SaturationReturnsNoLpToADemotedNode) {

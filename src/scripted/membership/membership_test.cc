@@ -150,6 +150,50 @@ TEST_F(MembershipTest, RecoveredNodesGiveTheirReliefToADegradedOne) {
   EXPECT_TRUE(write_reading(0, 3));
 }
 
+TEST_F(MembershipTest, AReplacementIsNotRelieved) {
+  ScriptedCluster& cluster = start_cluster({.node_count = 7});
+  cluster.get_disk(6).is_full = true;
+  cluster.run_for(2 * kSecond);
+  ASSERT_THAT(list_members(0, pb::Member::RELIEVED), ElementsAre(6));
+  cluster.stop_nodes({6});
+  cluster.get_disk(6).is_full = false;
+  cluster.get_disk(6).image.clear();
+  cluster.start_nodes({6});
+  cluster.run_for(5 * kSecond);
+  EXPECT_THAT(list_members(0, pb::Member::ACTIVE), Contains(6));
+}
+
+TEST_F(MembershipTest, AReliefEndsOnTimeUnderAnotherCoordinator) {
+  ScriptedCluster& cluster = start_cluster({.node_count = 7});
+  cluster.get_disk(6).is_full = true;
+  cluster.run_for(kSecond);
+  cluster.get_disk(6).is_full = false;
+  cluster.run_for(10 * kSecond);
+  cluster.stop_nodes({0});
+  cluster.run_for(2 * kSecond);
+  ASSERT_THAT(list_members(1, pb::Member::RELIEVED), ElementsAre(6));
+  cluster.run_for(4 * kSecond);
+  EXPECT_THAT(list_members(1, pb::Member::RELIEVED), IsEmpty());
+}
+
+TEST_F(MembershipTest, ANodeThatMissedAShorterFailureTimeoutRejoins) {
+  ClusterOptions options{.node_count = 7};
+  options.settings.set_failure_timeout(10 * kMinute);
+  ScriptedCluster& cluster = start_cluster(options);
+  cluster.get_network().cut_links(6, {0, 1, 2, 3, 4, 5});
+  pb::SettingsChange change;
+  change.set_failure_timeout(300 * kMillisecond);
+  start_future<pb::Settings>([&](const auto& done) {
+    cluster.get_service(0).change_settings(change, done);
+  });
+  cluster.run_for(4 * kSecond);
+  ASSERT_THAT(list_members(0, pb::Member::EVICTED), ElementsAre(6));
+  cluster.get_network().fail_cut_links();
+  cluster.get_network().heal_links();
+  cluster.run_for(12 * kSecond);
+  EXPECT_THAT(list_members(0, pb::Member::EVICTED), IsEmpty());
+}
+
 // Simulator seed 44669.
 TEST_F(MembershipTest, ADegradedNodeIsTheLastReserve) {
   ScriptedCluster& cluster = start_cluster();

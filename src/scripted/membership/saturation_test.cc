@@ -94,6 +94,17 @@ TEST_F(SaturationTest, ASaturatedReplicaIsTheLaterSubstitute) {
   EXPECT_EQ(get_primary(get_configuration(), 2), 4);
 }
 
+// `cluster wait` watches the status for 1.25 s.
+TEST_F(SaturationTest, StatusShowsASilentMemberThatLeadsNoLp) {
+  suspend_node(2, 450 * kMillisecond);
+  saturate_cluster();
+  ASSERT_THAT(list_primary_lps(get_configuration(), 2), testing::IsEmpty());
+  ASSERT_TRUE(read_status(0).healthy());
+  get_cluster().set_suspended(2, true);
+  get_cluster().run_for(900 * kMillisecond);
+  EXPECT_FALSE(read_status(0).healthy());
+}
+
 TEST_F(SaturationTest, ABusyNodeGroupsItsMessages) {
   ScriptedCluster& cluster = get_cluster();
   saturate_cluster();
