@@ -50,7 +50,7 @@ A close marked a poller's sensors after each poll, and a writer without a hold w
 |---|---|---|
 | A script that writes once and ends, and a poller's first poll | The second poll | The first close marks. |
 | A poller that has stopped, and one whose next poll is to come | The timeout | That time counts as observed, like the time between two polls. |
-| A poller on a running station, and a writer of changes | A repeated value | Only a repeat among nine evenly spaced readings arms the timeout. |
+| A poller on a running station, and a writer of changes | A repeated value | Only a gate's repeat among nine evenly spaced readings arms the timeout. |
 
 The coordinator keeps the pollers that close in the register, since only it knows whether one holds again. A primary keeps the interval of a writer without a hold in the sensor's binding, which its replicas have.
 Only the chosen option was built.
@@ -60,6 +60,9 @@ Only the chosen option was built.
 | A close marks, but releases no gate | A stopped connector would then give a running station no jobs. |
 | The model releases a gate `max_hold` after a close | A poller with a longer interval keeps its modeled jobs, and its `observed_share` stays near 0. |
 | Every silence of `max_hold` without a hold is an outage | Each stop of a station whose writer reports only changes would get modeled jobs. |
+| A repeated state shows a poll, and the interval is kept after its run | The first version. An independent test got marks in real stops: a writer of changes repeats `fault=0` with each job, at the takt. |
+| An overdue poll is dated when the coordinator notices it | The first version. It made an outage of the whole cluster an observed stop. It is now dated at its deadline, before an epoch's first wave. |
+| A poll may take any time below its absence | A connector that runs one shift a day would count as observed for two days after its stop. So slow polls remain a known issue. |
 | Two brief holds make a poller | The first version. It took a connector that restarts at once for one, which `HoldTest.ACloseIsLoggedAsAnOutageAlsoIfTheCoordinatorThenFails` showed. The absence must exceed the hold. |
 
 ## Limits

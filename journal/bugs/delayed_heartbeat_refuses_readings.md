@@ -9,7 +9,8 @@
 - **Limit** (script `delayed_heartbeat_refuses_readings`). A heartbeat without a timestamp whose headers are delayed too gives the node the same bytes at the same times as one
   that was sent later. No rule can advance the watermark for one and not for the other. `max_disorder` must cover that delay, or
   the heartbeat must have a `watermark`. [hold-expiry.md](../hold-expiry.md) has a rejected alternative.
-- **Fixed since,** for a source with a history at the node. A heartbeat that ends an unusually long silence counts from the previous request (`SilenceTableTest`, and
+- **Fixed since,** in part. A heartbeat that ends an unusually long silence, in which commit has waited for over 2 s at the source's last watermark at that node, counts from the previous request (`SilenceTableTest`, and
   `test_a_delayed_heartbeat_releases_no_later_reading`, which replaces a test that expected the refusal). That costs the lag of one further interval when a source slows down.
   Always counting from the previous request would be exact, but takes a source with a heartbeat each second beyond a lag of 2 s.
+  The first version judged only the silence at the node. An independent test sent heartbeats to 20 nodes in turn, and lost the hold without any fault (`RequestsToOtherNodesEndASilence`).
 - **Decided since.** [hold-lease.md](../hold-lease.md) has the rule and the tests that replace the remaining case.

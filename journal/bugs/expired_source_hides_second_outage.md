@@ -3,9 +3,11 @@
 - **Found by** an independent model-run test, with two scripts.
 - **Symptom.** A link returned briefly after a hold had expired. An MQTT bridge stored current values, and a gateway one old fault, which was resent. The next outage had an `observed_share` of 1 and no jobs.
 - **Cause.** Those values ended the bad quality, but no current watermark started a hold, so none expired.
-- **Fix.** The coordinator logs the silence of a source whose watermarks are not current: after 2 s if it has lost its hold, and otherwise after `max_hold`. Time in which it waits for the cluster does not count.
+- **Fix.** The coordinator logs the silence of a source that has lost its hold and sends old watermarks, after `max_hold`. Time in which it waits for the cluster does not count.
   After a stall of its broker, the MQTT bridge also holds again at the commit point, as after a reconnect.
+- **Undone.** A timeout of 2 s, which marked a healthy source between two requests of its backlog, and a timeout for sources that have never held, which may report only changes. An independent test showed both.
+  A backlog that pauses equals one that has ended, so up to `max_hold` still counts as observed; a known issue has that.
 - **Rejected.** No resend without a current watermark. A fault that clears within a backlog would keep bad quality until its next change.
 - **Tests.** `SourceTableTest.LostSourceThatFallsSilentAgainIsLoggedAgain` and `test_holds_again_in_the_grace_after_a_stall`.
-- **Cost.** A lost source that stays behind, and sends less often than every 2 s, has an outage after each request. After a stall beyond `max_hold`, commit waits for `--reconnect-grace`.
+- **Cost.** A lost source that stays behind, and sends less often than every `max_hold`, has an outage after each request. After a stall beyond `max_hold`, commit waits for `--reconnect-grace`.
 - **Limit.** A new coordinator knows only the sources that report to it.

@@ -6,4 +6,5 @@
 - **Fix.** The primary [recognizes polls](../outage-sources.md#writers-that-poll), and stores an outage reading when one is overdue.
 - **Tests.** `CloseOutageTest.AWriterWithoutAHoldHasAnOutageOnlyIfItHasPolled`, `ANewPrimaryContinuesTheTimeoutOfAPolledSensor` and `test_writer_that_stops_polling_is_marked`.
 - **Cost.** About 40 bytes for each KPI sensor, and a pass over the polled ones twice a second; not measured.
-- **Limit.** A writer that sends all its values at each of evenly spaced changes equals a poller. A stop of its whole line then counts as unobserved.
+- **Limit.** A writer that sends the counters of several stations at each of their evenly spaced changes equals a poller. A stop of its whole line then counts as unobserved.
+  A poller of states alone is not recognized, nor is a gap that the poller's next reading ends before any wave has passed it.

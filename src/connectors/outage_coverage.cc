@@ -93,10 +93,7 @@ void OutageCoverage::detect_polls(const Reading& reading,
                          reading.value.get_number() != 0);
   const bool is_repeat = !is_event && reading.value.without_provenance() ==
                                           last.value.without_provenance();
-  // Samples continue during a stop, as repeats do.
-  if (interval > 0 &&
-      series.polls.record_reading(
-          interval, is_repeat || kind == plant::SensorKind::kAnalog))
+  if (interval > 0 && series.polls.record_reading(interval, is_repeat))
     outage.poll_interval = std::min(outage.poll_interval, interval);
 }
 
@@ -121,8 +118,10 @@ Duration OutageCoverage::mark_gaps(const Outage& outage) {
   }
   // Without polls, a gap equals a time without changes.
   if (second_interval > 0 && max_interval > 2 * second_interval &&
-      longest.first < end_time_)
+      longest.first < end_time_) {
     result_.doubtful_intervals.push_back(longest);
+    return second_interval;
+  }
   return max_interval;
 }
 

@@ -103,6 +103,26 @@ TEST_F(OutageCoverageTest, GapAmongPollsIsMarked) {
   EXPECT_EQ(result.added_marks.begin()->time, 12 * kSecond);
 }
 
+TEST_F(OutageCoverageTest, PausesBetweenAnalogChangesAreNoGaps) {
+  add_mark("done", kGateway);
+  for (int index = 0; index < 50; ++index) {
+    Reading reading =
+        create_reading("weld.current", 1 + index / 10 * 4, kGateway);
+    reading.time += index % 10 * 100 * kMillisecond;
+    reading.value = Value::from_number(index).with_provenance({kGateway});
+    coverage.add_late_reading(reading);
+  }
+  EXPECT_THAT(list_covered_sensors(), ElementsAre("done"));
+  EXPECT_THAT(result.added_marks, IsEmpty());
+}
+
+TEST_F(OutageCoverageTest, OldCurrentValueDoesNotExtendABuffer) {
+  add_mark("done", kGateway);
+  add_buffer("weld.fault", kGateway, 6, 6);
+  add_buffer("weld.current", kGateway, 18, 19);
+  EXPECT_THAT(list_covered_sensors(), IsEmpty());
+}
+
 TEST_F(OutageCoverageTest, SilenceAmongEventsIsDoubtful) {
   add_mark("done", kGateway);
   add_buffer("done", kGateway, 1, 10);

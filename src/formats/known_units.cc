@@ -9,10 +9,12 @@ namespace {
 
 // Case matters, since "NG" and "NA" are no ng and nA.
 constexpr const char* kSymbolPattern =
-    R"([pnu\x{B5}\x{3BC}mcdhkMG]?(?:[mgsAVWJNlLSHFTCKt\x{3A9}\x{2126}]|Hz|Pa|)"
+    R"((?:da|[pnu\x{B5}\x{3BC}mcdhkMG])?)"
+    R"((?:[mgsAVWJNlLSHFTCKt\x{3A9}\x{2126}]|Hz|Pas?|[Oo]hms?|N[cm]m|)"
     R"([WAV]h|[NW]s|[Ncm]m|VA[rh]?|mol|lx|lm))";
 constexpr const char* kNamePattern =
-    R"((?i:%(?:rh|rf|lel)?|(?:\x{B0}|deg(?:rees?)?)[cfk]?|grad|rad|celsius|)"
+    R"((?i:(?:vol|gew|wt)?\.?-?%(?:rh|rf|lel)?|(?:bar|psi)\([ag]\)|)"
+    R"((?:[\x{B0}\x{BA}]|deg(?:rees?)?)[cfk]?|grad|rad|celsius|)"
     R"(fahrenheit|kelvins?|percent|pct|prozent|pp[mb]|ph|r[hf]|db(?:a|m|\(a\))?|)"
     R"(k?amp(?:ere)?s?|k?volts?|k?watts?|[km]?ohms?|newtons?|joules?|hertz|lux|)"
     R"(k?v(?:ac|dc|ar?)?|ma|ka|[km]?wh?|k?hz|[kmh]?pa|[km]?j|kn|k?nm|k?gf?|)"
@@ -27,9 +29,9 @@ constexpr const char* kNamePattern =
 }  // namespace
 
 bool is_known_unit(std::string_view text) {
-  static const std::string kFactor = std::string("(?:") + kSymbolPattern + "|" +
-                                     kNamePattern +
-                                     R"()(?:\^?-?[123]|[\x{B2}\x{B3}])?)";
+  static const std::string kFactor =
+      std::string("(?:") + kSymbolPattern + "|" + kNamePattern +
+      R"()(?:\^?-?[123]|\x{207B}?[\x{B9}\x{B2}\x{B3}])?)";
   static const RE2 kPattern(kFactor + R"((?:[/*.\-\x{B7}])" + kFactor +
                             R"()*\.?)");
   // "N/A" would be newtons for each ampere.

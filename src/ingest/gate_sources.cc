@@ -81,7 +81,9 @@ void GateSources::record_reading(const std::string& source,
   const bool is_bound =
       binding.last_time != kMinTime && binding.entry.source() == source;
   Duration poll_interval = 0;
-  if (is_bound && !is_holding) {
+  // A writer of changes may repeat the states of an object with each job.
+  if (is_bound && !is_holding &&
+      context_.model.model->is_silence_significant(reading.sensor)) {
     poll_interval = detect_polls(binding, reading);
   } else {
     binding.polls = {};
@@ -105,37 +107,32 @@ Duration GateSources::detect_polls(Binding& binding,
   const Duration known_interval = binding.entry.poll_interval();
   const Duration interval = reading.time - binding.last_time;
   if (interval == 0) return known_interval;
-  const Model& model = *context_.model.model;
   const std::optional<double> number = find_number(reading.value);
   // The other repeated values are events.
   const bool is_repeat =
       number && number == binding.last_number &&
-      (model.is_state_sensor(reading.sensor) ||
-       model.is_counter_sensor(reading.sensor) ||
-       (model.is_silence_significant(reading.sensor) && *number == 0));
-  const bool is_polled = binding.polls.record_reading(interval, is_repeat);
+      (*number == 0 || context_.model.model->is_counter_sensor(reading.sensor));
+  if (!binding.polls.record_reading(interval, is_repeat)) return 0;
   // Each change rewrites a page, so jitter must cause none.
   const bool has_changed =
       interval > 2 * known_interval || 2 * interval < known_interval;
-  return is_polled && has_changed ? interval : known_interval;
+  return has_changed ? interval : known_interval;
 }
 
-bool GateSources::is_poll_overdue(const Binding& binding,
-                                  Time closed_time) const {
+Time GateSources::get_poll_deadline(const Binding& binding) const {
   return binding.last_time +
-             compute_poll_timeout(binding.entry.poll_interval(),
-                                  get_max_hold(context_.get_settings(),
-                                               binding.entry.source())) <
-         closed_time;
+         compute_poll_timeout(
+             binding.entry.poll_interval(),
+             get_max_hold(context_.get_settings(), binding.entry.source()));
 }
 
-ReadingSet GateSources::take_poll_outages(Time closed_time, Time outage_time,
+ReadingSet GateSources::take_poll_outages(Time close_time, Time frozen_time,
                                           const ReplicaStore& replicas) {
   std::set<SensorIndex> overdue_sensors;
   std::map<std::string, Time> watermarks;
   for (const SensorIndex sensor : polled_sensors_) {
     const Binding& binding = bindings_.at(sensor);
-    if (!is_poll_overdue(binding, closed_time) ||
+    if (get_poll_deadline(binding) >= close_time ||
         get_primary(view_.configuration, context_.model.get_sensor_lp(
                                              sensor)) != context_.get_index()) {
       continue;
@@ -151,11 +148,11 @@ ReadingSet GateSources::take_poll_outages(Time closed_time, Time outage_time,
     // An earlier primary may have stored the last reading.
     Binding& binding = bindings_.at(outage.sensor);
     binding.last_time = std::max(binding.last_time, outage.time - 1);
-    if (!is_poll_overdue(binding, closed_time)) {
+    if (get_poll_deadline(binding) >= close_time) {
       overdue_sensors.erase(outage.sensor);
       continue;
     }
-    outage.time = outage_time;
+    outage.time = std::max(get_poll_deadline(binding), frozen_time) + 1;
     outages.insert(outage);
   }
   for (const SensorIndex sensor : overdue_sensors)

@@ -65,10 +65,10 @@ class GateSources {
       const std::map<std::string, Time>& lost_watermarks, Time closed_time,
       const ReplicaStore& replicas) const;
 
-  // Returns an outage reading at `outage_time` for each polled sensor that has
-  // this node as its primary and whose next poll is overdue at `closed_time`.
+  // Returns an outage reading after `frozen_time` for each polled gate that has
+  // this node as its primary and whose next poll is overdue at `close_time`.
   // It returns that sensor again only after another reading or epoch.
-  ReadingSet take_poll_outages(Time closed_time, Time outage_time,
+  ReadingSet take_poll_outages(Time close_time, Time frozen_time,
                                const ReplicaStore& replicas);
 
  private:
@@ -90,7 +90,7 @@ class GateSources {
   // Returns the poll_interval that `binding` has after `reading`, which is from
   // its source.
   Duration detect_polls(Binding& binding, const Reading& reading) const;
-  bool is_poll_overdue(const Binding& binding, Time closed_time) const;
+  Time get_poll_deadline(const Binding& binding) const;
   // Returns whether `entry` replaced an older one.
   bool merge_entry(const pb::GateBindings::Entry& entry);
   void send_bindings(const std::set<SensorIndex>& sensors, Lane lane) const;

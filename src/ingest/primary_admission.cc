@@ -377,6 +377,7 @@ void PrimaryAdmission::handle_wave(const pb::Directive::Wave& wave) {
   queue_.close_time(wave.close_time(), view_.flow, view_.limiting_source,
                     context_.get_running_time());
   log_outages(wave);
+  log_poll_outages(wave.close_time());
   close_time(wave.close_time());
   if (!std::exchange(is_activated_, true)) finish_decided_requests();
   schedule_admission();
@@ -395,17 +396,16 @@ void PrimaryAdmission::log_outages(const pb::Directive::Wave& wave) {
   if (!admitted.empty()) store_readings(admitted);
 }
 
-void PrimaryAdmission::log_poll_outages() {
+void PrimaryAdmission::log_poll_outages(Time close_time) {
   constexpr Duration kPollCheckInterval = 500 * kMillisecond;
-  const Time now = context_.get_running_time();
-  if (now < next_poll_check_time_ || has_ended_ || !writer_.get_status().ok() ||
-      get_frozen_time() >= time_limit_ || !is_activated_) {
+  if (close_time < next_poll_check_time_ || !writer_.get_status().ok() ||
+      std::max(close_time, get_frozen_time()) >= time_limit_) {
     return;
   }
-  next_poll_check_time_ = now + kPollCheckInterval;
+  next_poll_check_time_ = close_time + kPollCheckInterval;
   ReadingSet admitted;
   for (const Reading& outage : gate_sources_.take_poll_outages(
-           closed_time_, get_frozen_time() + 1, replicas_)) {
+           close_time, get_frozen_time(), replicas_)) {
     if (has_sensor(outage)) admitted.insert(outage);
   }
   if (!admitted.empty()) store_readings(admitted);
@@ -583,7 +583,6 @@ void PrimaryAdmission::tick() {
   fail_requests(now - kRequestTimeout);
   decide_deferred_readings();
   decide_early_readings();
-  log_poll_outages();
   schedule_admission();
 }
 

@@ -120,7 +120,7 @@ class PrimaryAdmission {
 
   void log_outages(const pb::Directive::Wave& wave);
   // For the writers without a hold that have stopped polling.
-  void log_poll_outages();
+  void log_poll_outages(Time close_time);
   void close_time(Time time);
   const Segment& get_tail(SensorIndex sensor) const;
   void store_readings(const ReadingSet& readings);
@@ -212,7 +212,7 @@ class PrimaryAdmission {
   Time closed_time_ = kMinTime;
   Time time_limit_ = kMaxTime;
   Time commit_time_ = kMinTime;
-  // A running time.
+  // A wave's close_time.
   Time next_poll_check_time_ = kMinTime;
   RequestId last_request_id_ = 0;
   std::map<RequestId, Request> requests_;

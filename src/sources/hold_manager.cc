@@ -103,6 +103,8 @@ void HoldManager::start_epoch() {
     if (close.has_loss())
       sources_.record_loss(close.loss(), proposer_.get_commit_time());
   }
+  // The first wave may close the whole time for which the cluster was down.
+  close_overdue_pollers();
   if (!proposer_.get_value().has_lowest_watermark()) return;
   for (const std::string& source : state.sources()) {
     sources_.record_durable_watermark(source,
@@ -335,7 +337,7 @@ void HoldManager::close_overdue_pollers() {
       [&](pb::ControlState& state) {
         for (pb::SourceLoss& loss : take_overdue_closes(now, state)) {
           if (sources_.get_watermark(loss.source()) != kMinTime) continue;
-          loss.set_watermark(std::max(now, commit_time));
+          loss.set_watermark(std::max<Time>(loss.watermark(), commit_time));
           sources_.record_loss(loss, commit_time);
           pb::SourceClose& record = *state.add_source_closes();
           record.set_source(loss.source());

@@ -72,8 +72,13 @@ std::vector<pb::SourceLoss> take_overdue_closes(Time now,
                                                 pb::ControlState& state) {
   std::vector<pb::SourceLoss> closes;
   erase_pollers(state, [&](const pb::Poller& poller) {
-    if (is_overdue(poller, now)) closes.push_back(poller.close());
-    return is_overdue(poller, now);
+    if (!is_overdue(poller, now)) return false;
+    pb::SourceLoss& loss = closes.emplace_back(poller.close());
+    loss.set_watermark(poller.deadline());
+    // The primaries log an expiry at once, before the next poll can withdraw
+    // it.
+    loss.set_is_close(false);
+    return true;
   });
   return closes;
 }

@@ -27,7 +27,7 @@ void record_poller(const pb::Poller& poller, pb::ControlState& state);
 void erase_poller(const std::string& source, pb::ControlState& state);
 
 bool has_overdue_poller(const pb::ControlState& state, Time now);
-// Erases the pollers that are overdue at `now`, and returns their last closes.
+// Erases the pollers that are overdue at `now`, and returns their losses.
 std::vector<pb::SourceLoss> take_overdue_closes(Time now,
                                                 pb::ControlState& state);
 

@@ -236,7 +236,9 @@ void SourceTable::record_report(const std::string& source,
                                ? std::ranges::count(lost_sources_, source,
                                                     &pb::SourceStatus::name) > 0
                                : entry->second.is_lost;
-      entry->second = {report, running_time, running_time, is_lost};
+      entry->second = {report, running_time, std::nullopt, is_lost};
+      // One that has never held may report only changes.
+      if (is_lost) entry->second.silence_time = running_time;
     }
     if (const auto entry = non_holders_.find(source);
         entry != non_holders_.end() && entry->second.silence_time) {
@@ -310,11 +312,7 @@ void SourceTable::log_silent_non_holders(Time now, Time running_time) {
   for (auto& [name, source] : non_holders_) {
     const Duration silence =
         running_time - source.silence_time.value_or(running_time);
-    // A lost source that sends its backlog has no reason to pause.
-    if (silence <= kCurrentSourceLag ||
-        (!source.is_lost && silence <= get_max_hold(settings_, name))) {
-      continue;
-    }
+    if (silence <= get_max_hold(settings_, name)) continue;
     source.silence_time.reset();
     pb::SourceLoss loss;
     loss.set_source(name);

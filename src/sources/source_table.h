@@ -187,8 +187,8 @@ class SourceTable {
   struct NonHolder {
     SourceReport report;
     Time report_time = 0;
-    // The running time from which it counts as silent; empty once that is
-    // logged.
+    // The running time from which it counts as silent. Empty if it has never
+    // held, and once that is logged.
     std::optional<Time> silence_time;
     bool is_lost = false;
   };

@@ -60,10 +60,19 @@ TEST_F(SourceTableTest, LostSourceThatFallsSilentAgainIsLoggedAgain) {
   run_until(20 * kSecond);
   run_until(25 * kSecond, [](Time now) { return now - 10 * kSecond; });
   EXPECT_EQ(table_.get_unlogged_losses().size(), 1);
-  run_until(28 * kSecond);
+  run_until(24 * kSecond + kMaxHold);
+  EXPECT_EQ(table_.get_unlogged_losses().size(), 1);
+  run_until(26 * kSecond + kMaxHold);
   EXPECT_EQ(table_.get_unlogged_losses().size(), 2);
   run_until(60 * kSecond);
   EXPECT_EQ(table_.get_unlogged_losses().size(), 2);
+}
+
+TEST_F(SourceTableTest, SourceThatHasNeverHeldIsNotLogged) {
+  table_.record_report("other",
+                       {.watermark = -kMinute, .is_unregistered = true}, 0);
+  run_until(kMinute, [](Time now) { return now; });
+  EXPECT_TRUE(table_.get_unlogged_losses().empty());
 }
 
 TEST_F(SourceTableTest, SourceHoldsWhileItCatchesUp) {

@@ -336,12 +336,13 @@ void ReadingAdmission::submit_request(IngestRequest request,
       disordered.arrival_time = arrival_time;
       disordered.estimated_arrival_time = submission->arrival.time;
       disordered.send_time = silences_.record_heartbeat(
-          request.source, arrival_time, *request.max_disorder);
-    } else {
-      silences_.record_readings(request.source, arrival_time);
+          request.source, arrival_time, *request.max_disorder,
+          service_.get_statistics().commit_point);
     }
     submission->derived_watermark =
         derive_watermark(disordered, *now, service_.get_genesis());
+    silences_.record_request(request.source, arrival_time,
+                             submission->derived_watermark.time);
     // Its watermark counts from the headers, so it must be current only then.
     if (submission->derived_watermark.must_be_current)
       submission->arrival.running_time -= age;

@@ -32,18 +32,19 @@ class CloseOutageTest : public SourceFixture {
   }
 
   // Sends ten readings without a hold, whose values differ by `increase`.
-  void send_periodic_readings(double increase) {
+  void send_periodic_readings(double increase,
+                              SensorIndex sensor = kGateSensor) {
     for (int index = 0; index < 10; ++index) {
-      const Reading reading{get_cluster().get_time(), kFaultSensor, 0,
+      const Reading reading{get_cluster().get_time(), sensor, 0,
                             Value::from_number(index * increase)};
       EXPECT_TRUE(write_batch(2, {.readings = {reading}}).ok());
       get_cluster().run_for(kSecond);
     }
   }
 
-  bool has_fault_outage() {
+  bool has_outage(SensorIndex sensor = kGateSensor) {
     EXPECT_TRUE(wait_for_commit(2));
-    return is_outage_reading(list_readings(2, kFaultSensor).back());
+    return is_outage_reading(list_readings(2, sensor).back());
   }
 
   // Closes "other". Returns whether each reading of the gate is an outage.
@@ -187,12 +188,36 @@ TEST_F(CloseOutageTest, AWriterWithoutAHoldHasAnOutageOnlyIfItHasPolled) {
   ScriptedCluster& cluster = start_cluster({.lps_per_node = 2});
   send_periodic_readings(/*increase=*/1);
   cluster.run_for(20 * kSecond);
-  EXPECT_FALSE(has_fault_outage());
+  EXPECT_FALSE(has_outage());
   send_periodic_readings(/*increase=*/0);
   cluster.run_for(8 * kSecond);
-  EXPECT_FALSE(has_fault_outage());
+  EXPECT_FALSE(has_outage());
   cluster.run_for(6 * kSecond);
-  EXPECT_TRUE(has_fault_outage());
+  EXPECT_TRUE(has_outage());
+}
+
+TEST_F(CloseOutageTest, ARepeatedStateOrAFormerPollIsNoPoll) {
+  ScriptedCluster& cluster = start_cluster({.lps_per_node = 2});
+  send_periodic_readings(/*increase=*/0, kFaultSensor);
+  send_periodic_readings(/*increase=*/0);
+  cluster.run_for(2 * kSecond);
+  send_gate_reading("", cluster.get_time());
+  cluster.run_for(20 * kSecond);
+  EXPECT_FALSE(has_outage(kFaultSensor));
+  EXPECT_FALSE(has_outage());
+}
+
+TEST_F(CloseOutageTest,
+       APollThatIsDueWhileAllNodesAreDownIsMarkedAtItsDeadline) {
+  ScriptedCluster& cluster = start_cluster();
+  for (int count = 0; count < 2; ++count) poll_gate(kSecond);
+  const Time stop_time = cluster.get_time();
+  cluster.stop_nodes(cluster.list_nodes());
+  cluster.run_for(kMinute);
+  cluster.start_nodes(cluster.list_nodes());
+  ASSERT_TRUE(has_outage());
+  EXPECT_LT(list_readings(2, kGateSensor).back().time,
+            stop_time + 15 * kSecond);
 }
 
 TEST_F(CloseOutageTest, ANewPrimaryContinuesTheTimeoutOfAPolledSensor) {
@@ -201,9 +226,9 @@ TEST_F(CloseOutageTest, ANewPrimaryContinuesTheTimeoutOfAPolledSensor) {
     send_periodic_readings(/*increase=*/0);
   cluster.stop_nodes({0, 1});
   cluster.run_for(6 * kSecond);
-  EXPECT_FALSE(has_fault_outage());
+  EXPECT_FALSE(has_outage());
   cluster.run_for(10 * kSecond);
-  EXPECT_TRUE(has_fault_outage());
+  EXPECT_TRUE(has_outage());
 }
 
 }  // namespace

@@ -1,0 +1,56 @@
+"""Open bugs of sources and their readings."""
+
+import time
+
+from end_to_end.known_issues.plants import (
+    create_line,
+    create_plant,
+    create_station,
+    send_last_reading,
+)
+from ingest_support import list_holding_sources
+from local_cluster import wait_until
+from support.api_contract import SECOND, create_reading
+from support.known_issues import check_promise, timing_dependent_failure
+from twinwarp import Client, Writer
+
+LINE = create_line(create_station("weld", "100ms"))
+
+
+def get_weld_kpis(api, start, end):
+    api.cluster.wait_for_commit(end)
+    return api.get_json("/v1/kpis", object="weld", from_=start, to=end)["object"]
+
+
+# Known issue: Slow or double polls that close their source get modeled jobs.
+@timing_dependent_failure
+def test_stopped_station_has_no_job_between_double_polls(start_api):
+    api = start_api(create_plant(LINE, "weld.counter"))
+    poll_times = []
+    for _ in range(3):
+        poll_times.append(time.time_ns())
+        for _ in range(2):
+            with Writer(Client(api.cluster.url), source="poller") as writer:
+                writer.write("weld.counter", 7)
+                time.sleep(0.2)
+        api.cluster.wait_for_commit(time.time_ns() + SECOND // 2)
+
+    kpis = get_weld_kpis(api, poll_times[1], poll_times[2])
+
+    check_promise(kpis["job_count"] == 0, kpis)
+
+
+# Known issue: A writer without a hold that stops counts as observed for a while.
+@timing_dependent_failure
+def test_silence_after_part_of_a_backlog_is_unobserved(start_api):
+    api = start_api(create_plant(LINE, "weld.fault"), "--max-hold=3s")
+    last_time = send_last_reading(api, "weld.fault", 0)
+    wait_until(lambda: not list_holding_sources(api.cluster))
+    api.cluster.wait_for_commit(last_time + SECOND)
+    reading = create_reading("weld.fault", last_time + SECOND, 1)
+    api.post_readings([reading], source="plc", watermark=last_time, resend_late=True)
+    start = time.time_ns()
+
+    kpis = get_weld_kpis(api, start, start + SECOND)
+
+    check_promise(kpis["observed_share"] == 0, kpis)
