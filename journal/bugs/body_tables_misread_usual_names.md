@@ -9,4 +9,6 @@
 | `Pos.` was ignored, and so was pandas' second table `id.1` | Exact names | Both are refused |
 | `27-01-21` under `Due (yy-mm-dd)` was in 2021 | No order of fields had the year first | The name decides. Without a layout, a date whose reading with the year first is nearer to today is refused. |
 
+A second test found that the first fix refused `Radio=Delete`, `Hold released`, a set `Hold Date`, dates such as `00.00.0000`, and `Body=5DR` beside `Order No`. These are accepted again.
+
 `Sequence` in an inventory stays ignored: it is usually the order's number, not a position.

@@ -15,4 +15,5 @@
 | A comparison omitted its undecided orders | No such row | `test_comparison_counts_its_undecided_orders` |
 
 **What failed.** Matching the real ID by the part's arrival time: a renaming starts a new trace. Looking only in the part's last object: a reader admits and renames in one instant.
+Any sole new ID nearby: an independent model-run test showed that parts which ship or are withdrawn in that instant then named it too. Now only one generated ID may have disappeared beside it.
 The field for all history: the stored clusters of earlier releases must give their recorded answers.

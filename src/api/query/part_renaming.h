@@ -11,8 +11,7 @@ namespace twinwarp {
 
 struct RenamingSearch {
   plant::PartId id;
-  // `id` is in `object` at interval.from, and not in the plant at interval.to.
-  ObjectIndex object = 0;
+  // `id` is in the plant at interval.from, and not at interval.to.
   Interval interval;
   // The LPs that the part can reach within `interval`.
   std::vector<LpIndex> lps;
@@ -21,11 +20,10 @@ struct RenamingSearch {
 void register_renaming_function(ApiContext& context);
 
 // Bisects the interval for the instant at which the ID disappears. Returns the
-// only real ID whose trace begins then, in the same object or in an output of
-// it.
+// real ID that has replaced it then, unless that is ambiguous.
 void find_new_id(ApiContext& context,
                  const std::shared_ptr<RequestControl>& client,
-                 RenamingSearch search,
-                 Callback<std::optional<std::string>> done);
+                 const RenamingSearch& search,
+                 const Callback<std::optional<std::string>>& done);
 
 }  // namespace twinwarp

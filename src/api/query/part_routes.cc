@@ -505,12 +505,8 @@ class PartTracer : public std::enable_shared_from_this<PartTracer> {
         find_model_version() < kFirstRenamingModelVersion ||
         !plant_->get_definition().has_body_id_sensors)
       return append_location({}, last_location_);
-    const auto header = decode_record<LocationHeader>(last_location_);
     find_new_id(context_, responder_.get_client(),
-                {part_id_,
-                 static_cast<ObjectIndex>(header.object),
-                 {*present_time_, absent_time_},
-                 near_lps_},
+                {part_id_, {*present_time_, absent_time_}, near_lps_},
                 responder_.on_result<std::optional<std::string>>(
                     [self = shared_from_this()](const auto& id) {
                       if (id) self->body_["renamed_to"] = *id;

@@ -6,6 +6,7 @@
 #include <map>
 #include <span>
 
+#include "absl/strings/match.h"
 #include "absl/strings/numbers.h"
 #include "formats/csv/csv_layout.h"
 #include "plant/definition/sensor_values.h"
@@ -97,13 +98,12 @@ ConstraintColumns::ConstraintColumns(const CsvHeader& header,
       quantities_(list_matching_columns(
           header,
           ".*(quantity|qty|menge).*|count|units|pieces|pcs|lot_?size|anzahl")),
-      statuses_(
-          list_matching_columns(header, ".*status.*|(.*_|order)?state(_.*)?")),
+      statuses_(list_matching_columns(
+          header, ".*status.*|(.*_|order)?state(_.*)?|action")),
       flags_(list_matching_columns(
-          header,
-          fmt::format(
-              R"((is_?)?({}|deletion|cancellation)(_?(flag|at|on|date))?\W*)",
-              inactive_pattern))),
+          header, fmt::format(R"(((is_?)?({}|deletion)(_?flag)?|)"
+                              R"((cancel|delet|void)[a-z]*_?(at|on|date))\W*)",
+                              inactive_pattern))),
       activity_flags_(list_matching_columns(
           header, R"((is_?)?(active|enabled|valid)(_?flag)?\W*)")) {}
 
@@ -147,11 +147,14 @@ absl::Status ConstraintColumns::check_row(const CsvRow& row,
   if (body_count == 0) return absl::OkStatus();
   for (std::size_t column = 0;
        column < std::min(row.cells.size(), header_.names.size()); ++column) {
-    if (!used_columns_.contains(column) && !header_.is_comment_column(column) &&
+    // "Delete" is also the value of an option that a body does not get.
+    if (!absl::EqualsIgnoreCase(row.cells[column], "delete") &&
+        !used_columns_.contains(column) && !header_.is_comment_column(column) &&
         RE2::FullMatch(row.cells[column], inactive_status_))
       return create_error(column, advice_);
   }
-  static const RE2 kNegation(R"((?i)(^|\PL)(not?|non|nicht|to[ _]be)\PL)");
+  static const RE2 kNegation(
+      R"((?i)(^|\PL)(not?|non|nicht|to[ _]be|hold[ _](released|lifted))($|\PL))");
   for (const std::size_t column : select_columns(statuses_, row)) {
     if (RE2::PartialMatch(row.cells[column], inactive_word_) &&
         !RE2::PartialMatch(row.cells[column], kNegation))
@@ -162,7 +165,7 @@ absl::Status ConstraintColumns::check_row(const CsvRow& row,
     if (RE2::FullMatch(row.cells[column], kFalse))
       return create_error(column, advice_);
   }
-  static const RE2 kUnsetFlag("(?i)|-|null|none|na[nt]|n/a");
+  static const RE2 kUnsetFlag("(?i)[0./: -]*|null|none|na[nt]|n/a");
   for (const std::size_t column : select_columns(flags_, row)) {
     if (!RE2::FullMatch(row.cells[column], kUnsetFlag) &&
         !RE2::FullMatch(row.cells[column], kFalse))
@@ -200,7 +203,8 @@ absl::Status RowNumberDetector::add_row(const CsvRow& row) {
     const std::string& cell = row.cells[column];
     const bool may_be_style =
         header_.names[column] == "body" || header_.names[column] == "part";
-    if ((number || header_.names[id_column_] != "id") &&
+    if ((header_.names[id_column_] == "id" ? number.has_value()
+                                           : !may_be_style) &&
         (may_be_style ? is_other_id(cell)
                       : remove_zero_fraction(cell) != remove_zero_fraction(id)))
       return create_error(column);

@@ -53,6 +53,10 @@ TEST(OrderCsvTest, InactiveOrderIsAnErrorInEverySpelling) {
   for (const auto& [name, cell] : {std::pair("Status", "Not cancelled"),
                                    {"Status", "Unblocked"},
                                    {"deleted_at", "NaT"},
+                                   {"Deleted on", "00.00.0000"},
+                                   {"Radio", "Delete"},
+                                   {"Hold Date", "2027-01-01"},
+                                   {"Status", "Hold released"},
                                    {"is_active", "true"},
                                    {"#Action", "DELETE"},
                                    {"Note", "hold the roof"}}) {
@@ -61,6 +65,9 @@ TEST(OrderCsvTest, InactiveOrderIsAnErrorInEverySpelling) {
 }
 
 TEST(OrderCsvTest, OrderNumberBesideAnotherBodyIdIsAnError) {
+  EXPECT_TRUE(
+      parse_order_csv("Order No,Body,seq,variant,color\n17,5DR,1,suv,red")
+          .ok());
   for (const char* names :
        {"Order,VIN No.", "Order No,Body No", "Order ID,VIN Number"}) {
     const std::string header = fmt::format("{},seq,variant,color\n", names);

@@ -1,6 +1,8 @@
 """The trace of a generated ID that a reader has replaced."""
 
 from end_to_end.known_issues.plants import (
+    commit_request,
+    create_buffer,
     create_line,
     create_plant,
     create_station,
@@ -36,3 +38,16 @@ def test_simultaneous_readers_rename_their_own_parts(start_cluster):
     assert api.get_json(f"/v1/parts/{second}")["renamed_to"] == "B2"
     shipped = api.get_json("/v1/parts/P0-0")
     assert not shipped["present"] and "renamed_to" not in shipped
+
+
+def test_withdrawn_parts_do_not_name_an_adopted_body(start_cluster):
+    line = create_line(create_buffer("store", 5), create_station("weld", "100h"))
+    plant = create_plant(line, "weld.body_id")
+    api = ApiClient(start_cluster(plant=plant, node_count=1))
+    ids = wait_until(lambda: list_part_ids(api, "store"))
+
+    commit_request(api, "/v1/inventory", {"objects": {"store": ["VIN1"]}})
+
+    for part_id in ids:
+        trace = api.get_json(f"/v1/parts/{part_id}")
+        assert not trace["present"] and "renamed_to" not in trace
