@@ -10,9 +10,6 @@ The fixes of version 6 added further cases, which their authors read from the co
 | Case | File |
 |---|---|
 | Without a quorum, an operator's request has its audit entry on one disk, whose loss loses it. Ten attempts did not reproduce that. | [audit_log_misses_requests](bugs/audit_log_misses_requests.md) |
-| A revoked admin token can run an upgrade's check and switch through a node that is cut off | [revoked_token_acts_through_absent_node](bugs/revoked_token_acts_through_absent_node.md) |
-| An area's check of inventories and orders misses a body that changes its area after the commit point. | [area_token_affects_other_area](bugs/area_token_affects_other_area.md) |
-| Tokens that 436a7b59 added with credentials from 7ffd00f are accepted after a restore with other such credentials | [restore_accepts_unexpected_tokens](bugs/restore_accepts_unexpected_tokens.md) |
 | A hold that ends within about 250 ms after a node has become a primary can leave a sensor unmarked, or mark it for its former source | [crash_loses_gate_binding](bugs/crash_loses_gate_binding.md) |
 | A sensor that another source still feeds can get an outage: if an epoch begins between a `DELETE` and its commit, at the clean stop of a redundant connector, at any expiry after an upgrade until it reports, or if an area token holds under its writer's name | [outage-sources](outage-sources.md) |
 | After a power loss of the bridge's machine without `--will-topic`, the death of a QoS 0 or Sparkplug sensor that is no KPI sensor can be dropped | [mqtt_publishers_and_restarts](bugs/mqtt_publishers_and_restarts.md) |
