@@ -51,7 +51,7 @@ std::vector<NodeIndex> RouteSelector::list_unreachable_peers() const {
 
 std::optional<std::string> RouteSelector::describe_detour() const {
   for (const auto& [key, detour] : detours_) {
-    if (key.second != Lane::kLive) continue;
+    if (key.second != Lane::kLive || detour.is_link_repaired) continue;
     return fmt::format(
         "node {} reaches node {} only through node {}; check their firewalls, "
         "MTUs and file descriptor limits",

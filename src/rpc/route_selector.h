@@ -64,7 +64,7 @@ class RouteSelector {
   std::vector<std::pair<NodeIndex, Lane>> list_users(Channel channel) const;
   // Returns the peers that are being called, and that two searches have missed.
   std::vector<NodeIndex> list_unreachable_peers() const;
-  // Names one detour of the live lane, if there is any.
+  // Names one detour of the live lane whose direct link is still cut.
   std::optional<std::string> describe_detour() const;
 
   void record_call(NodeIndex peer, Lane lane);

@@ -63,8 +63,10 @@ TEST(MessengerTest, ABusyDetourOfAHealedLinkEndsWhenItsRelayIsSilent) {
   };
   cluster.get_network().cut_links(0, {1});
   ASSERT_TRUE(is_relayed_after_calls(kSecond));
+  EXPECT_TRUE(messenger.get_routes().describe_detour());
   cluster.get_network().heal_links();
   ASSERT_TRUE(is_relayed_after_calls(2 * kSecond));
+  EXPECT_FALSE(messenger.get_routes().describe_detour());
   cluster.get_network().cut_links(2, {0, 1});
   EXPECT_FALSE(is_relayed_after_calls(kLiveTimeout + 20 * kMillisecond));
 }
