@@ -101,6 +101,11 @@ class ObjectRevision {
     erase_events(MessageKind::kDebounceTimer, [&](const Event& event) {
       return !has_sensor(plant_, event.payload.decode<Message>().number);
     });
+    // The report of a line whose gate is removed would never be replaced.
+    erase_events(MessageKind::kCommonFactors, [&](const Event& event) {
+      const ObjectDefinition& sender = plant_.objects[event.sender];
+      return !sender.has_completion_sensor && !sender.has_body_id_sensor;
+    });
     revise_failure_time(step_, former_parameters_.mtbf);
     revise_observations(step_, former_, former_parameters_);
     if (step_.get_object().has_fault_sensor != former_.has_fault_sensor) {

@@ -58,8 +58,8 @@ TEST(OutdatedEstimatesTest, RemovedLinesSupplyNoCommonFactor) {
   }
   EditedPlant plant(format_plant_file(objects, sensors));
   int step = 0;
-  const auto run_lines = [&](std::size_t line_count) {
-    for (const int end = step + 800; step < end; ++step) {
+  const auto run_lines = [&](std::size_t line_count, int step_count = 800) {
+    for (const int end = step + step_count; step < end; ++step) {
       std::vector<Reading> readings;
       for (SensorIndex sensor = 0; sensor < line_count; ++sensor) {
         const int count = sensor == 0 ? step / 2 : step;
@@ -71,6 +71,13 @@ TEST(OutdatedEstimatesTest, RemovedLinesSupplyNoCommonFactor) {
   };
   run_lines(names.size());
   ASSERT_EQ(find_estimate(plant, "starved", "cycle_time"), "40s");
+  // The reports of the lines arrive after the edit.
+  const auto is_pending_report = [&](const Event& event) {
+    return event.payload.decode<MessageKind>() == MessageKind::kCommonFactors &&
+           event.sender == plant.plant->find_object("a");
+  };
+  while (std::ranges::none_of(plant.snapshot.pending_events, is_pending_report))
+    run_lines(names.size(), 1);
 
   for (const std::string name : {"a", "b", "c"}) {
     plant.erase_entry(name, "sensors");
