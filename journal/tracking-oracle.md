@@ -17,7 +17,7 @@ The runs with faults share their plants. After the first column was measured, th
 No plant is wrong that was right in all its runs before. Seeds 144 and 164 were wrong only with a silent gate, and now also lack 9 to 16 bodies after other faults.
 A run takes about 0.15 s, so CI has only seeds that were wrong.
 
-**Not solved.**
+**Not solved** by those fixes; [two later ones](bugs/repair_loop_adopts_and_withdraws_bodies.md) take the 52 to 37.
 
 | Error | Faultless plants | Example seed | Cause |
 |---|---|---|---|

@@ -44,9 +44,18 @@ TEST(TrackedLineTest, ReplacedGateInheritsNothing) {
     check_tracked_lines(fault, {0, 29, 47, 67, 86, 182});
 }
 
+TEST(TrackedLineTest, BodyFromAReportedRepairTakesThePartInRepair) {
+  check_tracked_lines(SensorFault::kNone, {120, 140, 240, 266});
+}
+
+TEST(TrackedLineTest, LevelBehindALoopKeepsTheQueueBeforeIt) {
+  check_tracked_lines(SensorFault::kNone, {248, 387});
+  check_tracked_lines(SensorFault::kOutage, {164});
+}
+
 // Known issue: In a repair loop, bodies can enter twice or repairs be missed.
 TEST(TrackedLineTest, RepairLoopKeepsEntriesContentsAndReworkRate) {
-  EXPECT_NONFATAL_FAILURE(check_tracked_lines(SensorFault::kNone, {266}),
+  EXPECT_NONFATAL_FAILURE(check_tracked_lines(SensorFault::kNone, {566}),
                           "entered=");
   EXPECT_NONFATAL_FAILURE(check_tracked_lines(SensorFault::kNone, {313}),
                           "present=");

@@ -232,6 +232,8 @@ struct Section {
   bool precedes_ungated_branch = false;
   // Of a gate: whether a part can pass it again.
   bool is_in_loop = false;
+  // Whether a verdict or a gate in a side branch of that loop reports repairs.
+  bool is_in_reported_loop = false;
   // Of the first gate in such a branch: whether gates count all parts before
   // the split, the output that leads here, and the split.
   bool is_split_counted = false;

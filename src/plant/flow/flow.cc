@@ -154,8 +154,9 @@ bool is_admitting(AnyStep auto& step) {
   return (!is_entry_suspended(step) || step.has_type(ObjectType::kTransfer)) &&
          find_closed_gate(step.get_view(), kReaderGate) == nullptr &&
          !(core.has_tracking_flag(kIsTracked) &&
-           step.get_view().template find_record<MissingPartsRecord>() !=
-               nullptr);
+           (step.get_view().template find_record<MissingPartsRecord>() !=
+                nullptr ||
+            is_above_reported_level(step)));
 }
 
 // Returns the variant and color in the last request of `input` to a buffer

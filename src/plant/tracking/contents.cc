@@ -186,6 +186,13 @@ void debounce_occupancy(Step& step, SensorIndex index) {
                     {.kind = MessageKind::kDebounceTimer, .number = index});
 }
 
+// False if the sensor of `level` is removed, or has bad quality.
+bool has_reported_count(const Step& step, const LevelRecord& level) {
+  return step.find_sensor(level.sensor) != nullptr &&
+         step.get_view().copy_record<OccupancyRecord>(level.sensor).count !=
+             OccupancyRecord::kNoCount;
+}
+
 bool can_adopt_parts(const Step& step, GateKind kind) {
   return !step.get_object().is_in_side_branch && !is_recovering(step, kind);
 }
@@ -424,10 +431,7 @@ void handle_level_probe(Step& step, Message probe) {
 void check_level_mismatch(Step& step) {
   const StateView state = step.get_view();
   const auto* const level = state.find_record<LevelRecord>();
-  const bool has_count =
-      level != nullptr && step.find_sensor(level->sensor) != nullptr &&
-      state.copy_record<OccupancyRecord>(level->sensor).count !=
-          OccupancyRecord::kNoCount;
+  const bool has_count = level != nullptr && has_reported_count(step, *level);
   const auto difference = static_cast<std::int32_t>(
       has_count ? std::int64_t{std::min(level->count, step.get_capacity())} -
                       step.get_core().part_count
@@ -499,6 +503,18 @@ bool enter_missing_parts(Step& step) {
     }
   }
   return true;
+}
+
+bool is_above_reported_level(const Step& step) {
+  const StateView state = step.get_view();
+  const auto* const level = state.find_record<LevelRecord>();
+  const ObjectDefinition& object = step.get_object();
+  return level != nullptr && has_directory(step) &&
+         object.section.is_between_gates && !object.inputs.empty() &&
+         step.get_plant().objects[object.inputs[0].peer].has_rework_output &&
+         has_reported_count(step, *level) &&
+         state.get_core().part_count > level->count &&
+         is_real_id(step.get_plant(), step.get_slot(0).part.id);
 }
 
 bool is_below_reported_level(const Step& step) {

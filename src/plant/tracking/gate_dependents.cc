@@ -524,14 +524,25 @@ void find_sink_suppliers(ObjectDefinitions& objects, ObjectIndex sink) {
     objects[sink].section.supply_capacity += objects[index].parameters.capacity;
 }
 
-void mark_looped_gates(ObjectDefinitions& objects) {
+void mark_looped_gates(PlantDefinition& plant) {
+  ObjectDefinitions& objects = plant.objects;
   const std::vector<ObjectIndex> numbers = number_loops(objects, true);
+  std::vector<bool> is_reported(objects.size());
+  for (const SensorDefinition& sensor : plant.sensors) {
+    const ObjectDefinition& object = objects[sensor.object];
+    if (sensor.kind == SensorKind::kVerdict
+            ? object.has_rework_output
+            : is_gate(sensor.kind) && object.is_in_side_branch)
+      is_reported[numbers[sensor.object]] = true;
+  }
   for (ObjectIndex index = 0; index < objects.size(); ++index) {
     ObjectDefinition& object = objects[index];
     if (!has_gate(object)) continue;
     object.section.is_in_loop = std::ranges::any_of(
         object.outputs,
         [&](const Link& link) { return numbers[link.peer] == numbers[index]; });
+    object.section.is_in_reported_loop =
+        object.section.is_in_loop && is_reported[numbers[index]];
   }
 }
 
@@ -546,7 +557,7 @@ void find_gate_dependents(PlantDefinition& plant) {
       objects[sensor.object].section = measure_section(plant, sensor.object);
     }
   }
-  mark_looped_gates(objects);
+  mark_looped_gates(plant);
   for (ObjectIndex index = 0; index < objects.size(); ++index) {
     if (!objects[index].is_device()) continue;
     ObjectDefinition& station = objects[objects[index].station];

@@ -115,6 +115,16 @@ bool needs_anonymous_part(Step& step) {
           !is_supplied_by_counter(step));
 }
 
+// Whether the sighted body has returned from a reported repair, to which the
+// model has sent another part while it shipped this one.
+bool is_return_from_repair(Step& step) {
+  const ObjectDefinition& object = step.get_object();
+  return step.get_view().copy_record<SightingRecord>().stage ==
+             SightingStage::kRecalled &&
+         object.section.is_in_reported_loop && object.is_main_flow_reader &&
+         object.section.loop_sink == kNoObject;
+}
+
 // Whether this reader has been sighting the IDs that the model has.
 bool is_in_sequence(Step& step) {
   const auto* const record = step.get_view().find_record<SequenceRecord>();
@@ -423,10 +433,11 @@ bool run_search(Step& step, SearchKind kind, bool is_for_sighting,
         !(is_for_sighting &&
           (modify_sighting(step).stage == SightingStage::kMisread ||
            modify_sighting(step).stage == SightingStage::kScrapped ||
-           is_recovering(step, kReaderGate)));
+           is_return_from_repair(step) || is_recovering(step, kReaderGate)));
     argument = std::bit_cast<SearchArgument>(PullLimit{
         get_max_skipped_time(step), is_limited || can_move_surplus(step),
-        is_for_sighting && needs_anonymous_part(step)});
+        is_for_sighting && needs_anonymous_part(step),
+        is_for_sighting && is_return_from_repair(step)});
   }
   AttemptRecord& attempt = modify_attempt(step);
   attempt.is_for_sighting = is_for_sighting;
@@ -632,7 +643,7 @@ bool serve_source_sighting(Step& step, SightingRecord sighting) {
 // If not, the next part is the one that has left.
 bool is_additional_part(Step& step, SightingStage stage) {
   const StateView state = step.get_view();
-  if (needs_reworked_part(step)) return false;
+  if (needs_reworked_part(step) || is_return_from_repair(step)) return false;
   if (stage == SightingStage::kScrapped) {
     return find_closed_gate(state, kCompletionGate) != nullptr &&
            step.get_object().is_unavoidable_reader;

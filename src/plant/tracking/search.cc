@@ -106,11 +106,13 @@ bool exceeds_limit(Step& step, const SearchRecord& search) {
     if (is_unread_id(id)) return false;
     // A body that only the model has sent to repair has shipped, so its part
     // can be a new body.
+    const auto request = std::bit_cast<PullLimit>(search.argument);
     const bool is_sampled_repair =
         step.get_slot(0).part.is_reworked &&
-        step.get_plant().objects[search.origin].section.is_rework_sampled;
-    if (std::bit_cast<PullLimit>(search.argument).needs_anonymous_part != 0 &&
-        is_real_id(step.get_plant(), id) && !is_sampled_repair)
+        (request.accepts_reworked_part != 0 ||
+         step.get_plant().objects[search.origin].section.is_rework_sampled);
+    if (request.needs_anonymous_part != 0 && is_real_id(step.get_plant(), id) &&
+        !is_sampled_repair)
       return true;
   }
   const PullLimit limit = compute_remaining_limit(step, search);

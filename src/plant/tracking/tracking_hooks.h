@@ -64,6 +64,9 @@ std::int64_t absorb_census_gains(Step& step, std::int64_t count,
 // Whether a count sensor reports more parts than this object has. Only a search
 // then takes one out.
 bool is_below_reported_level(const Step& step);
+// Whether it reports fewer, and this store behind an inspection has identified
+// bodies. The model's loop is then too fast, so only a search brings a part.
+bool is_above_reported_level(const Step& step);
 
 // Defined in plant/tracking/corrections.cc.
 

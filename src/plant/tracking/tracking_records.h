@@ -501,7 +501,9 @@ struct PullLimit {
   Duration max_skipped_time = 0;
   std::uint32_t is_limited = 0;
   // Whether a part with a real ID takes that level too.
-  std::uint32_t needs_anonymous_part = 0;
+  std::uint16_t needs_anonymous_part = 0;
+  // Whether a part that has failed an inspection is exempt from that.
+  std::uint16_t accepts_reworked_part = 0;
 };
 
 // This object's step in the search that reached it last.
