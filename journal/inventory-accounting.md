@@ -25,7 +25,7 @@ A [census](inventory.md) set the contents and nothing else, so jobs, debts and o
 
 5. **A reader's withdrawal** after an outage is absorbed by the gains since the outage began, like a counter's correction. It also takes parts out of transfers.
 6. **The remaining gains** behind a settled counter are flow errors, since what it has supplied and nobody lists has left. A second message collects them through the listed objects and their repair branches.
-   It ends where the listed bodies outnumber the counter's total. It passes counters in loops, which cannot tell a body from its second pass.
+   An object's first inventory only sets its baseline. It passes counters in loops, which cannot tell a body from its second pass.
 
 Steps 1 to 4 precede the placement by two event depths, because a placement can resume the flow.
 
@@ -45,11 +45,11 @@ an edit of a border. The plant then runs empty, and fails if the output, an area
 
 That is 817 and 285 of 1,080 plants. 21 that had passed now fail: 20 by two to four bodies, and one, with an inventory during an outage of the source's reader, by 35 jobs of an area.
 
-[Steps 5 and 6](bugs/inventory_leaves_area_jobs_wrong.md) took that to 36.
+[Steps 5 and 6](bugs/inventory_leaves_area_jobs_wrong.md) took that to 126, most of which are a first inventory of generated parts. With an inventory at the start, it is 34.
 
 ## Left
 
-- Without a counter before them, the jobs of generated parts that an inventory replaces stay.
+- At a first inventory, or without a counter before them, the jobs of generated parts that an inventory replaces stay.
 - What passes in an outage of a running plant with readers is an estimate, and an inventory can leave one job of its error.
 - The verdicts of an outage are unknown, and counters and readers in a loop [drift](tracking-oracle.md) without any inventory.
 - Without a common predecessor, or beyond 4,096 links, a move corrects only a shipment.

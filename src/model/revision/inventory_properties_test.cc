@@ -19,7 +19,13 @@ namespace twinwarp::plant {
 namespace {
 
 // What gives the twin's parts the IDs of the bodies.
-enum class IdOrigin { kSourceReader, kOrders, kInventory };
+enum class IdOrigin {
+  kSourceReader,
+  kOrders,
+  kInventory,
+  // Likewise, and an inventory at the start shows that the plant is empty.
+  kLaterInventory,
+};
 
 enum class Incident {
   // The plant stands still, and an inventory follows.
@@ -55,6 +61,7 @@ class InventoryRun {
     }
     send_values(/*is_bad=*/false);
     if (id_origin == IdOrigin::kOrders) send_orders();
+    if (id_origin == IdOrigin::kLaterInventory) send_inventory();
   }
 
   // Returns the differences from the truth, or nothing.
@@ -152,7 +159,7 @@ class InventoryRun {
       sensors.push_back(create_sensor("in", "body_id"));
       if (draw_choice({false, true}))
         sensors.push_back(create_sensor("out", "body_id"));
-    } else if (id_origin_ == IdOrigin::kInventory) {
+    } else if (id_origin_ >= IdOrigin::kInventory) {
       sensors.push_back(create_sensor("first", "counter"));
     }
     Json file = Json::parse(format_series(objects, sensors));
@@ -351,7 +358,7 @@ TEST(InventoryPropertyTest, JobsEqualTheTruthAfterEdits) {
 
 TEST(InventoryPropertyTest, JobsEqualTheTruthAfterGeneratedPartsAreReplaced) {
   for (const Incident incident : {Incident::kStop, Incident::kStopWithOutage})
-    check_random_plants(IdOrigin::kInventory, incident);
+    check_random_plants(IdOrigin::kLaterInventory, incident);
 }
 
 TEST(InventoryPropertyTest, ReturningReaderCorrectsNoListedPartAgain) {
@@ -362,8 +369,8 @@ TEST(InventoryPropertyTest, ReturningReaderCorrectsNoListedPartAgain) {
 
 TEST(InventoryPropertyTest, JobsEqualTheTruthInPlantsWithRepairLoops) {
   for (const std::uint64_t seed : {2, 5, 29, 47}) {
-    for (const IdOrigin id_origin :
-         {IdOrigin::kSourceReader, IdOrigin::kOrders, IdOrigin::kInventory}) {
+    for (const IdOrigin id_origin : {IdOrigin::kSourceReader, IdOrigin::kOrders,
+                                     IdOrigin::kLaterInventory}) {
       for (const Incident incident :
            {Incident::kStop, Incident::kInventoryInOutage}) {
         EXPECT_EQ(InventoryRun(seed, id_origin).find_errors(incident), "")
@@ -375,14 +382,15 @@ TEST(InventoryPropertyTest, JobsEqualTheTruthInPlantsWithRepairLoops) {
 }
 
 // Known issue: An inventory can leave the jobs of areas wrong.
-TEST(InventoryPropertyTest, JobsEqualTheTruthAfterUnreadBodiesAndRepairs) {
+TEST(InventoryPropertyTest,
+     JobsEqualTheTruthAfterUnreadBodiesOrFirstInventory) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(InventoryRun(12, IdOrigin::kSourceReader)
                                         .find_errors(Incident::kOutage),
                                     ""),
                           "paint=");
   EXPECT_NONFATAL_FAILURE(
       EXPECT_EQ(
-          InventoryRun(26, IdOrigin::kInventory).find_errors(Incident::kStop),
+          InventoryRun(0, IdOrigin::kInventory).find_errors(Incident::kStop),
           ""),
       "output=");
 }

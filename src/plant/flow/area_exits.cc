@@ -7,8 +7,12 @@
 namespace twinwarp::plant {
 namespace {
 
-// A part that gets another ID in the loop leaves its FormerExitRecord behind.
+// A correction that moves a part out of the loop leaves its record behind.
 constexpr std::size_t kMaxFormerExitCount = 4096;
+
+// Message::link of MessageKind::kFormerExit. A message has room for one ID, so
+// a record has none between the two steps of a rename.
+enum FormerExitChange : std::uint16_t { kAdd, kErase, kClearId, kSetId };
 
 // Returns the first exits and shipments, without the AreaJobsRecord.
 std::int64_t count_first_exits(const ObjectDefinition& object,
@@ -22,22 +26,22 @@ std::int64_t count_first_exits(const ObjectDefinition& object,
   return count - state.copy_record<RepeatedExitRecord>().count;
 }
 
-// Informs the exits of the object's area, or with `is_erased`, of its loop.
-void send_former_exit(Step& step, const PartId& id, bool is_erased) {
+// Informs the exits of the object's loop, or for kAdd those of its area.
+void send_former_exit(Step& step, const PartId& id, FormerExitChange change) {
   const PlantDefinition& plant = step.get_plant();
   const AreaIndex own_area = step.get_object().area;
   for (const ObjectIndex exit : plant.recording_exits) {
     const AreaIndex area = plant.objects[exit].area;
-    const bool is_affected = is_erased ? plant.area_profiles[area].loop ==
-                                             plant.area_profiles[own_area].loop
-                                       : area == own_area;
+    const bool is_affected = change != kAdd
+                                 ? plant.area_profiles[area].loop ==
+                                       plant.area_profiles[own_area].loop
+                                 : area == own_area;
     // An inventory may withdraw thousands of parts in one instant.
     if (!is_affected || step.get_send_count() >= kMaxSendsPerInstant / 2)
       continue;
-    step.send_message(exit, 0,
-                      {.kind = MessageKind::kFormerExit,
-                       .flag = is_erased,
-                       .part = {.id = id}});
+    step.send_message(
+        exit, 0,
+        {.kind = MessageKind::kFormerExit, .link = change, .part = {.id = id}});
   }
 }
 
@@ -72,15 +76,23 @@ void count_repeated_exit(Step& step, const Slot& slot) {
 }
 
 void erase_former_exits(Step& step, const PartId& id) {
-  send_former_exit(step, id, /*is_erased=*/true);
+  send_former_exit(step, id, kErase);
 }
 
-void update_former_exit(Step& step, const PartId& id, bool is_erased) {
+void rename_former_exits(Step& step, const PartId& former_id,
+                         const PartId& id) {
+  send_former_exit(step, former_id, kClearId);
+  send_former_exit(step, id, kSetId);
+}
+
+void update_former_exit(Step& step, const Message& message) {
+  const PartId& id = message.part.id;
   const StateView state = step.get_view();
-  if (const auto* const record =
-          state.find_record_by_id<FormerExitRecord>(id)) {
-    if (is_erased) step.erase_record(record);
-  } else if (!is_erased) {
+  if (const auto* const record = state.find_record_by_id<FormerExitRecord>(
+          message.link == kSetId ? PartId{} : id)) {
+    if (message.link == kErase) return step.erase_record(record);
+    step.modify_record(record).id = message.link == kClearId ? PartId{} : id;
+  } else if (message.link == kAdd) {
     if (state.count_records<FormerExitRecord>() == kMaxFormerExitCount)
       step.erase_record(state.find_record<FormerExitRecord>());
     step.append_record(FormerExitRecord{id});
@@ -100,8 +112,7 @@ void record_area_exit(Step& step, std::uint32_t position,
     erase_former_exits(step, slot.part.id);
   } else if (plant.counts_in_area(step.get_object())) {
     marks = area.add_exit_mark(marks);
-    if (area.records_exits)
-      send_former_exit(step, slot.part.id, /*is_erased=*/false);
+    if (area.records_exits) send_former_exit(step, slot.part.id, kAdd);
   }
   step.modify_slot(position).set_exit_marks(marks);
 }

@@ -16,8 +16,10 @@ void count_repeated_exit(Step& step, const Slot& slot);
 
 // Called when the part `id` leaves the plant, or the loop of the object's area.
 void erase_former_exits(Step& step, const PartId& id);
+// Called when the part `former_id` gets the ID `id`.
+void rename_former_exits(Step& step, const PartId& former_id, const PartId& id);
 // Handles MessageKind::kFormerExit.
-void update_former_exit(Step& step, const PartId& id, bool is_erased);
+void update_former_exit(Step& step, const Message& message);
 
 // Calls count_repeated_exit for the part at `position`, and gives it the marks
 // with which it arrives at `receiver`.

@@ -130,7 +130,7 @@ void dispatch_message(Step& step, const Event& event, const Message& message) {
       return withdraw_area_jobs(step,
                                 event.payload.decode<AreaJobsMessage>().count);
     case MessageKind::kFormerExit:
-      return update_former_exit(step, message.part.id, message.flag);
+      return update_former_exit(step, message);
     case MessageKind::kExitLogRequest:
       return start_exit_log(step, message.flag);
     case MessageKind::kSupplyQuery:

@@ -8,7 +8,6 @@
 #include "plant/definition/flow_graph.h"
 #include "plant/definition/parameters.h"
 #include "plant/flow/area_exits.h"
-#include "plant/inventory/placement.h"
 #include "plant/tracking/contents.h"
 #include "plant/tracking/gates.h"
 #include "plant/tracking/missed_reads.h"
@@ -143,7 +142,11 @@ void convert_debt_to_flow(Step& step, std::int64_t count, Time census_time,
                           GateCensusRecord& census) {
   if (count == 0) return;
   step.erase_all_records<CounterLagRecord>();
-  if (step.get_object().section.is_in_loop) {
+  // IDs, or the gains since an earlier inventory, give the flow.
+  const bool has_other_evidence =
+      census.has_unknown_bodies == 0 || has_directory(step) ||
+      step.get_view().copy_record<ListingRecord>().has_baseline != 0;
+  if (step.get_object().section.is_in_loop && has_other_evidence) {
     // The jobs that the gain does not confirm are repeated passes.
     step.upsert_record<GateRecord>(kCompletionGate).written_off_count += count;
     count = std::clamp(count, std::min<std::int64_t>(census.gain, 0),
@@ -163,13 +166,16 @@ void start_gain_collection(Step& step, Time census_time) {
   // The sightings have determined the flows better than its repeated passes do.
   if (step.get_object().section.is_in_loop && has_directory(step)) return;
   const auto gate = step.get_view().copy_record<GateRecord>(kCompletionGate);
+  const bool is_in_loop = step.get_object().section.is_in_loop;
+  const GainCollectionRecord current = {is_in_loop ? 0 : gate.written_off_count,
+                                        gate.sensor};
   FlowCorrectionMessage message = {
       .collects_gains = true,
-      .supplied_count = static_cast<std::uint32_t>(
-          std::clamp<std::int64_t>(gate.sensor_count, 0, UINT32_MAX)),
+      .is_continuous = std::exchange(step.upsert_record<GainCollectionRecord>(),
+                                     current) == current,
       .census_time = census_time};
   if (const auto* const listing = step.get_view().find_record<ListingRecord>();
-      listing != nullptr && !step.get_object().section.is_in_loop) {
+      listing != nullptr && message.is_continuous != 0 && !is_in_loop) {
     message.count -=
         std::exchange(step.modify_record(listing).counted_count, 0);
   }
@@ -209,21 +215,24 @@ bool collect_gains(Step& step, FlowCorrectionMessage& message) {
   if (!has_parameter(object, Parameter::kInventory)) return true;
   const StateView state = step.get_view();
   const auto* const listing = state.find_record<ListingRecord>();
-  const std::size_t part_count = list_part_ids(state).size();
-  // Earlier bodies were in the plant before the counter's first reading.
+  // Parts that no verdict has reported may have left as scrap.
   if (listing == nullptr || listing->time < message.census_time ||
-      part_count > message.supplied_count)
+      (step.get_parameters().scrap_rate > 0 &&
+       state.find_record<VerdictRecord>() == nullptr))
     return false;
-  message.supplied_count -= part_count;
-  const ListingRecord former = std::exchange(
-      step.modify_record(listing), {.time = listing->time, .is_collected = 1});
-  message.marked_count += former.marked_count;
+  const ListingRecord former = *listing;
+  step.modify_record(listing) = {.time = former.time,
+                                 .is_collected = 1,
+                                 .has_baseline = former.has_baseline};
   if (former.is_collected == 0) collect_branch_gains(step, message);
-  for (const CensusGainRecord& record :
-       extract_records<CensusGainRecord>(step, [&](const auto& other) {
-         return other.time >= message.census_time;
-       }))
-    message.count += record.count;
+  if (former.has_baseline != 0 && message.is_continuous != 0) {
+    message.marked_count += former.marked_count;
+    for (const CensusGainRecord& record :
+         extract_records<CensusGainRecord>(step, [&](const auto& other) {
+           return other.time >= message.census_time;
+         }))
+      message.count += record.count;
+  }
   return former.is_collected == 0 || message.count != 0 ||
          message.marked_count != 0;
 }
@@ -270,12 +279,14 @@ void settle_reader(Step& step) {
 
 }  // namespace
 
-void report_placement(Step& step, bool is_inventory, std::int64_t gain) {
+void report_placement(Step& step, bool is_inventory, std::int64_t gain,
+                      bool has_unknown_bodies) {
   const ObjectDefinition& object = step.get_object();
   if (gain != 0) append_census_gain(step, {step.get_time(), gain});
   const SectionPlacementMessage boundary = {.is_inventory = is_inventory};
   SectionPlacementMessage message = boundary;
   message.gain = gain;
+  message.has_unknown_bodies = has_unknown_bodies;
   if (is_inventory && !object.is_in_side_branch)
     message.capacity = step.get_capacity();
   if (object.has_completion_sensor)
@@ -305,6 +316,7 @@ void add_section_placement(Step& step, const SectionPlacementMessage& message) {
     census->gain += message.gain;
     census->listed_capacity += message.capacity;
     census->has_inventory |= message.is_inventory;
+    census->has_unknown_bodies |= message.has_unknown_bodies;
   }
 }
 

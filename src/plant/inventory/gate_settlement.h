@@ -10,7 +10,8 @@ namespace twinwarp::plant {
 
 // Called before a census places bodies here. `gain` is the unknown bodies that
 // it adopts, minus the unlisted parts that it withdraws.
-void report_placement(Step& step, bool is_inventory, std::int64_t gain);
+void report_placement(Step& step, bool is_inventory, std::int64_t gain,
+                      bool has_unknown_bodies);
 // The census takes the finished part away, whose job has not counted.
 void revoke_completion(Step& step);
 

@@ -97,7 +97,21 @@ struct ListingRecord {
   // 1 if it has withdrawn a finished part that the counter here has reported.
   std::uint32_t counted_count = 0;
   // Whether a FlowCorrectionMessage has collected its gains since.
-  std::uint32_t is_collected = 0;
+  std::uint16_t is_collected = 0;
+  // Whether one had done so after an earlier inventory. Otherwise the gain may
+  // be an error of the initial contents, and none of the flow.
+  std::uint16_t has_baseline = 0;
+};
+
+// On a counter, from when it last started to collect gains.
+struct GainCollectionRecord {
+  static constexpr RecordKind kKind = RecordKind{299};
+
+  bool operator==(const GainCollectionRecord&) const = default;
+
+  // As in the GateRecord.
+  std::int64_t written_off_count = 0;
+  std::uint64_t sensor = UINT64_MAX;
 };
 
 // On a gate that a census has affected, until it is settled. The key is the
@@ -116,7 +130,8 @@ struct GateCensusRecord {
   // GateRecord::passed_count after it, and the finished parts among those.
   std::int64_t passed_count = 0;
   std::uint32_t finished_count = 0;
-  std::uint32_t has_inventory = 0;
+  std::uint16_t has_inventory = 0;
+  std::uint16_t has_unknown_bodies = 0;
 };
 
 // Accompanies the InTransitRecord with the sent_id `id`, unless `marks` is 0.
@@ -186,11 +201,13 @@ enum class InventoryStep : std::uint16_t {
 // CensusGainRecords from `census_time` on account for them first.
 struct FlowCorrectionMessage {
   MessageKind kind = MessageKind::kInventory;
-  // Each listed object adds its remaining gain, and an unlisted one ends it.
+  // Each listed object adds its remaining gain if it has a baseline, and an
+  // unlisted one ends it.
   bool collects_gains = false;
   InventoryStep purpose = InventoryStep::kFlowCorrection;
-  // With `collects_gains`: the counted bodies that have come at least this far.
-  std::uint32_t supplied_count = 0;
+  // With `collects_gains`: 1 if the counter has reported each job since its
+  // previous such message.
+  std::uint32_t is_continuous = 0;
   std::int64_t count = 0;
   Time census_time = kMinTime;
   // The collected ListingRecord::marked_count, up to the exit of the area.
@@ -218,6 +235,7 @@ struct SectionPlacementMessage {
   std::uint32_t capacity = 0;
   // As CensusGainRecord::count.
   std::int64_t gain = 0;
+  std::uint64_t has_unknown_bodies = 0;
 };
 
 inline void send_inventory_message(Step& step, ObjectIndex receiver,

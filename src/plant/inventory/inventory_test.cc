@@ -381,6 +381,32 @@ TEST(InventoryTest, RandomSchedulesMatchSequentialEngine) {
   EXPECT_GT(total.rolled_back_count, 1000);
 }
 
+// The file guesses `initial_count` parts, and the counter stays at its
+// baseline.
+TEST(InventoryTest, OnlyALaterInventoryCorrectsTheJobsBehindACounter) {
+  for (const int initial_count : {0, 3}) {
+    TestPlant plant(format_plant_file(
+        fmt::format(R"({{"name":"in","type":"source","next":"weld"}},
+           {{"name":"weld","type":"station","cycle_time":"1m","next":"store"}},
+           {{"name":"store","type":"buffer","capacity":9,"initial_parts":{},
+             "next":"paint"}},
+           {{"name":"paint","type":"station","cycle_time":"1h","next":"out"}},
+           {{"name":"out","type":"sink"}})",
+                    initial_count),
+        R"({"name":"count","object":"weld","kind":"counter"})"));
+    const auto list_store = [&](Duration time, const json& ids) {
+      load_inventory(
+          plant, time,
+          {{"weld", json::array()}, {"store", ids}, {"paint", {"A"}}});
+    };
+    plant.add_reading(kSecond, "count", 0);
+    list_store(kMinute, json::array({"B"}));
+    EXPECT_EQ(plant.get_totals().shipped, 0) << initial_count;
+    list_store(2 * kMinute, json::array());
+    EXPECT_EQ(plant.get_totals().shipped, 1) << initial_count;
+  }
+}
+
 double forecast_jobs(const TestPlant& live, Duration end_time,
                      std::uint64_t seed) {
   TestPlant forecast(live, seed, false);

@@ -323,19 +323,24 @@ void report_corrections(Step& step) {
   std::int64_t gain = -std::ssize(unlisted_ids);
   std::vector<Slot*> moved_slots;
   bool has_placements = is_inventory;
+  bool has_unknown_bodies = false;
   state.visit_records<PlacementRecord>(
       [&](std::uint32_t, const PlacementRecord& record) {
         if (record.delivery == Delivery::kNone) return;
         has_placements = true;
         if (record.slot.get_previous_object() == kNoObject) {
           ++gain;
+          has_unknown_bodies = true;
         } else {
           moved_slots.push_back(&step.modify_record(&record).slot);
         }
       });
   report_move_paths(step, moved_slots);
-  ListingRecord listing = {step.get_time(),
-                           count_marked_parts(step, unlisted_ids)};
+  const auto former = state.copy_record<ListingRecord>();
+  ListingRecord listing = {
+      .time = step.get_time(),
+      .marked_count = count_marked_parts(step, unlisted_ids),
+      .has_baseline = former.has_baseline != 0 || former.is_collected != 0};
   if (step.get_object().has_completion_sensor &&
       state.get_core().part_count > 0 &&
       state.get_slot(0).stage == Stage::kFinished) {
@@ -351,7 +356,8 @@ void report_corrections(Step& step) {
       revoke_completion(step);
   }
   if (is_inventory) step.upsert_record<ListingRecord>() = listing;
-  if (has_placements) report_placement(step, is_inventory, gain);
+  if (has_placements)
+    report_placement(step, is_inventory, gain, has_unknown_bodies);
 }
 
 void place_parts(Step& step) {

@@ -75,6 +75,41 @@ TEST(LoopKpisTest, EachOf24ParallelAreasCountsABodyOnce) {
   EXPECT_EQ(count_jobs(0, kBoothCount), expected);
 }
 
+TEST(LoopKpisTest, AreaWithoutAnExitMarkRecognizesARenamedBody) {
+  nlohmann::json objects = nlohmann::json::parse(R"([
+      {"name":"in","type":"source","interval":"100h","next":"queue"},
+      {"name":"queue","type":"buffer","capacity":9,"routing":"percentage"},
+      {"name":"check","type":"inspection","cycle_time":"10s","next":"out",
+       "rework":"repair","rework_rate":0.5},
+      {"name":"repair","type":"station","cycle_time":"10s","next":"queue"},
+      {"name":"out","type":"sink"}])");
+  objects[1]["initial_parts"] = 1;
+  for (int index = 0; index < 20; ++index) {
+    const std::string name = fmt::format("booth-{}", index);
+    objects[1]["next"].push_back(name);
+    objects[1]["shares"][name] = index == 19 ? 100000 : 1;
+    objects.push_back({{"name", name},
+                       {"type", "station"},
+                       {"cycle_time", "10s"},
+                       {"area", name},
+                       {"next", "check"}});
+  }
+  TestPlant plant(nlohmann::json{{"format", 1},
+                                 {"objects", objects},
+                                 {"sensors", nlohmann::json::parse(R"([
+          {"name":"id","object":"check","kind":"body_id","mode":"event"},
+          {"name":"verdict","object":"check","kind":"verdict"}])")}}
+                      .dump());
+  plant.add_reading(11 * kSecond, "id", "VIN1");
+  plant.add_reading(15 * kSecond, "verdict", "rework");
+  plant.add_reading(45 * kSecond, "id", "VIN1");
+  plant.add_reading(50 * kSecond, "verdict", "pass");
+  const auto areas = plant.measure_until(kHour).areas;
+  ASSERT_EQ(plant.count_departed("booth-19"), 2);
+  EXPECT_EQ(
+      areas[plant.get_definition().find_area("booth-19").value()].job_count, 1);
+}
+
 TEST(LoopKpisTest, StoppedSplitIsDeadlockedOnlyIfItStaysBlocked) {
   for (const char* routing :
        {R"("round_robin")", R"("percentage","shares":{"polish":1,"out":1})"}) {

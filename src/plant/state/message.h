@@ -148,7 +148,7 @@ enum class MessageKind : std::uint8_t {
   kInventory = 100,
   // See AreaJobsMessage.
   kAreaJobs,
-  // Adds the FormerExitRecord of `part`, or with `flag` erases it.
+  // Changes the FormerExitRecord of `part`; see plant/flow/area_exits.cc.
   kFormerExit,
   // See plant/orders/due_orders.h.
   kExitLogRequest = 110,

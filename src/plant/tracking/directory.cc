@@ -1,5 +1,6 @@
 #include "plant/tracking/directory.h"
 
+#include "plant/flow/area_exits.h"
 #include "plant/flow/flow.h"
 #include "plant/flow/jobs.h"
 #include "plant/flow/transit_time.h"
@@ -191,6 +192,7 @@ void replace_id(Step& step, const Slot& slot, PartId id,
                     .arrival_time = step.get_time(),
                     .variant = slot.part.variant,
                     .color = slot.part.color});
+  rename_former_exits(step, former_id, id);
   if (reason) report_departure(step, former_id, *reason);
 }
 
