@@ -232,6 +232,10 @@ void CopyChecker::check_deletions(const Disk& disk, const WriteBatch& batch) {
         (find_sealed_instants(disk, lp) + find_tail_instants(disk, lp) -
          find_sealed_instants(changed_disk, lp) - kept_tail) &
         create_interval(std::max(floor, kSimulationStart), commit_time);
+    if (const auto old = old_commit_times_.find(&disk);
+        old != old_commit_times_.end()) {
+      deleted &= create_interval(kSimulationStart, old->second);
+    }
     const auto check_copies = [&](int count, std::string_view description) {
       const InstantSet scarce = find_scarce_instants(
           deleted, lp, count > 1 ? written_disks : disks, count, count > 1);

@@ -29,6 +29,12 @@ class CopyChecker {
   // For a loss beyond the fault model: a node that has just verified the other
   // copies may delete the last one, until `time`.
   void allow_last_deletions(Time time) { last_deletion_deadline_ = time; }
+  // `disk` is an old copy, with a register that knows of no commit after
+  // `time`. A recovery voids its tails after that, even if they are the last
+  // copies.
+  void record_old_register(const Disk& disk, Time time) {
+    old_commit_times_[&disk] = time;
+  }
   // The checked copies of segments that were written as part of a block.
   std::uint64_t get_compacted_count() const { return compacted_count_; }
 
@@ -56,6 +62,7 @@ class CopyChecker {
   SimulatedCluster& cluster_;
   const InvariantChecker& checker_;
   Time last_deletion_deadline_ = kMinTime;
+  std::map<const Disk*, Time> old_commit_times_;
   std::uint64_t compacted_count_ = 0;
   pb::Genesis genesis_;
   std::map<const Disk*, std::string> last_log_keys_;

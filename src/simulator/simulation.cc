@@ -507,7 +507,14 @@ class Simulation {
   // The cluster must stop and say why. The readers check its answers.
   void exceed_fault_model() {
     begin_phase("beyond the fault model");
+    const Time commit_point = checker_.get_commit_point();
     const DataLoss loss = begin_data_loss(cluster_);
+    for (NodeIndex node = 0; parameters_.profile == Profile::kOldControlDisks &&
+                             node < get_voter_count(cluster_.get_node_count());
+         ++node) {
+      copy_checker_.record_old_register(cluster_.get_machine(node).get_disk(),
+                                        commit_point);
+    }
     const Time loss_time = environment_.get_time();
     copy_checker_.allow_last_deletions(loss_time + kSecond);
     environment_.run_for(random_.draw_log_uniform(kMillisecond, kSecond));
