@@ -151,3 +151,56 @@ In B, the 104 nodes that the zone's cut left did not catch up before it ended. S
 **Questions.** Which node does a commit wait for in the second after an epoch with new terms, and for what: its core, a handshake, the log or another wave?
 The model of many nodes has no events between LPs, no hot sensors and no starved hosts, and shows no such stall. And with the fixes that follow, is the lag under 2 s without a fault,
 while five full machines and the main job on 80 lose nothing? 160 is the smallest size on which the large plant has run.
+
+**Answer.** The stall was [the gateways' registration](bugs/gateways_register_again_after_failover.md), and [other causes](bugs/large_cluster_lag_exceeds_bound.md#causes-and-fixes) showed beside it.
+With the fixes, the lag stayed under 2 s before the first fault. **The run still fails,** because it reached 6 s in the steady phase.
+
+One run each. E, F and G had a temporary trace. E and F had their own machines, and G, H and I ran in this order on one set. H and I had the same phases, but in I the faulty nodes were no relays.
+The builds of F, G and I were made just before their commits were rebased.
+
+| Run | Build | Steal time in the first 80 s: median, p90, worst |
+|---|---|---|
+| E | 914c6edc: saturation by most primaries | 6, 20, 57% |
+| F | E with spread relays, one epoch for a zone, and limits on moves | 7, 24, 67% |
+| G | 05305fad: also the holds | 8, 23, 64% |
+| H | 589a517b, before all of these | 7, 25, 63% |
+| I | 66da4b7b: also longer timeouts, and moves in every epoch again | 6, 24, 53% |
+
+Cells are the lag's p50, p99 and maximum in ms. Bold is 2 s or more in a phase without a fault.
+
+| Phase | E | F | G | H | I |
+|---|---|---|---|---|---|
+| Feed | 301; 569; 602 | 472; 2,190; **2,371** | 418; 2,076; **2,260** | 3,342; 7,551; **7,749** | 415; 1,056; 1,159 |
+| Checker | 465; 1,858; 1,955 | 600; 2,280; **2,661** | 936; 3,234; **3,422** | 3,037; 5,471; **5,602** | 458; 1,259; 1,415 |
+| Planners | 430; 1,716; 1,981 | 770; 3,143; **3,345** | 512; 2,799; **3,057** | 3,045; 7,287; **7,736** | 489; 1,567; 1,751 |
+| Churn | 512; 2,294; 2,748 | 1,109; 2,659; 2,848 | 546; 1,884; 2,276 | 4,319; 10,157; 10,577 | 597; 2,104; 2,390 |
+| Slow node | 482; 1,688; 1,812 | 905; 3,282; 3,419 | 695; 2,121; 2,291 | 2,627; 5,965; 6,097 | 531; 1,630; 1,801 |
+| Paused node | 609; 1,756; 1,867 | 841; 2,503; 2,626 | 715; 2,428; 2,561 | 3,363; 6,565; 6,699 | 629; 2,192; 2,243 |
+| Backlog | 672; 6,562; 6,701 | 717; 6,085; 6,206 | 424; 5,812; 5,926 | 2,580; 8,351; 8,530 | 755; 6,128; 6,299 |
+| Destroyed machines | 690; 2,856; 2,930 | 778; 2,721; 2,926 | 565; 3,119; 3,221 | 2,857; 6,017; 6,285 | 685; 4,268; 4,525 |
+| Zone's cut | 1,394; 5,608; 5,852 | 1,325; 5,060; 5,246 | 421; 3,031; 3,165 | 3,435; 8,714; 8,953 | 730; 3,578; 3,715 |
+| Zone's return | 870; 3,109; 3,277 | 1,148; 3,243; 3,420 | 724; 2,656; 2,971 | 1,744; 6,968; 7,437 | 938; 3,786; 3,902 |
+| Steady | 786; 1,702; 1,760 | 665; 1,256; 1,383 | 1,025; 4,092; **4,247** | 6,564; 12,680; **12,825** | 850; 5,855; **5,987** |
+| Close | 197; 1,450; 1,629 | 377; 1,906; **2,149** | 283; 875; 973 | 308; 6,279; **6,407** | 275; 1,129; 1,316 |
+
+The lag was 2 s or more for 214 s of H, and for 25 s of I. Only I had a whole audit, which took 353 s and found no violation but that lag; 0.033% of the readings were refused. None of its planners' 75 what-ifs ended.
+
+**What this does not show.** E, with only the first fix, is the one run without 2 s in a healthy phase, and had the best hosts. So these runs do not show that the later changes together gain over it, except at the zone's cut, and none was measured alone.
+G had fewer requests that waited over 1 s for a registration than F: 7,000 against 30,000.
+
+**The steady phase.** In G and I, a neighbor of the two destroyed machines and of the relieved one was overloaded. In G such nodes were members of up to 258 logs instead of 161, and led up to 51 LPs. The `LoadBalancer` acts only from 20,000 readings/s on.
+
+### The smaller jobs
+
+The builds took turns on one set of machines for each size. `verify` agreed in all runs, on 2 s of the first job and 10 s of the second.
+
+| Job | Build | Lag p50, ms | Lag p99, ms | Epochs | Refused |
+|---|---|---|---|---|---|
+| Five machines, 300,000 readings/s, 40 s | 589a517b | 332; 383; 306; 275 | 761; 3,008; 508; 509 | 0; 2; 0; 0 | 0.05 to 0.08% |
+| | 05305fad | 333; 309; 343; 455 | 628; 1,172; 683; 1,317 | 0 | 0.06 to 0.07% |
+| 80 machines with planners, stalls and churn, 150 s | 589a517b | 203; 218; 210 | 568; 635; 689 | 130; 96; 123 | 0.13 to 0.14% |
+| | 05305fad | 214; 222 | 638; 619 | 173; 166 | 0.12 to 0.13% |
+| | 66da4b7b | 216; 217; 225 | 557; 1,020; 727 | 151; 107; 127 | 0.12 to 0.13% |
+
+The five machines counted as saturated throughout each run of 05305fad. Their median lost 3 to 8% to its host, and the worst up to 22%. Of the 80, the median lost 6 to 8%, and the worst 38 to 62%.
+The ranges overlap in both jobs, so no gain is shown, and a small loss is possible. The client of the 80 lost 15 to 22% in the runs of the new builds, and 6 to 9% in the others; we do not know why.

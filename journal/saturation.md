@@ -95,6 +95,6 @@ and the machines are idle for 6 to 30% of the time instead of 19 to 39%. But mos
 
 The next step is a watermark that follows the durability of the previous request, and not its verdicts. That needs a new field of the API.
 
-**One saturated primary marks the whole cluster.** That fits five machines. On 160 with the large plant, one run had 29 epochs instead of 71 and no collapse. But its lag with the feed alone was 0.9 s at the median
+**One saturated primary marked the whole cluster,** until [that was fixed](bugs/one_primary_saturates_the_cluster.md). It fits five machines. On 160 with the large plant, one run had 29 epochs instead of 71 and no collapse. But its lag with the feed alone was 0.9 s at the median
 instead of 0.4, on worse hosts and with other changes. A few primaries with hot sensors on slow machines limited commit, and the state kept their LPs from moving to quieter replicas that had capacity.
 A demotion also still happens in the first second of a load at times, and then ends after 2 s.

@@ -28,6 +28,9 @@ Three [traced runs on 160 machines](../large-run.md#second-series-on-160-machine
 | A zone was first demoted and then evicted | 71 and 99 terms, 0.5 s apart | From 32 nodes on, a zone of which most is silent is evicted at once | `TheCutOfAZoneTakesOneEpoch` |
 | A silence of 240 ms started an epoch that cost 400 ms or more, and often the next | Without an epoch, the lag of the first and third runs stayed under 1.4 s. The third had ten epochs in 8 s. | Above 100 nodes, the timeouts grow with the objects of a node: a silence of 450 ms on 160 | `LargeClusterTest.NodesOfALargePlantGetLongerTimeouts` |
 
+**Still open.** On 160 machines the lag [reached 6 s](../large-run.md#second-series-on-160-machines) at the overloaded neighbors of three lost nodes, and 3.7 to 4.5 s at the destruction and at the zone's cut and return.
+A lost node's logs go to its neighbors on the ring, however busy those are. 494 machines have not run again.
+
 **What failed.** Commit 05305fad made no optional moves within 3 s of an activation. A false alarm then left its noisy primary in place, and its recovery of 20 to 40 ms shortened the timeouts that follow the recoveries.
 That run had 66 epochs, against 37 and 41 in the two before it, on other machines. The rule was removed.
 

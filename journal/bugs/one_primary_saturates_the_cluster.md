@@ -19,4 +19,5 @@
   The cluster is saturated only if most primaries are in one wave. The coordinator logs the start of that state, with the primaries, and its end.
   Removing the meter is no fix, because five full machines need it.
 - **Tests.** The three new cases of `SaturationTest`. Its three earlier cases saturated the cluster through one primary of five, which was the bug; they now use three, with the same expectations.
+- **On machines.** With this and the later fixes, 160 had a median lag of 0.46 s instead of 3.1 s before the first fault, in [one run each](../large-run.md#second-series-on-160-machines). Five full machines still count as saturated.
 - **Cost.** A saturated primary among idle ones is demoted after the usual silence again, and its writers send copies after the usual delay.
