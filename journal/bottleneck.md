@@ -95,9 +95,9 @@ These are the seeds 1000 to 1399, with three runs of each plant. The rules were 
 | The first candidate | 100; 47 | 100; 58 | 100; 65 | 100; 67 | 100; 69 |
 | The longest time on the path | 100; 49 | 100; 70 | 100; 80 | 100; 87 | 100; 88 |
 | Only if that is twice the second | 54; 52 | 45; 75 | 42; 87 | 38; 97 | 38; 98 |
-| The first candidate, if decided; chosen | 0.2; 100 | 2.4; 93 | 4.3; 100 | 12; 97 | 17; 97 |
+| The first candidate, if decided; chosen | 0.2; 100 | 2.4; 93 | 4.0; 100 | 9.5; 98 | 12; 99 |
 
-The path is clearly better than the order by waits, but no interval reaches nine of ten. With a margin it does from a week on, and would then name two to three times as many plants.
+The path is clearly better than the order by waits, but no interval reaches nine of ten. With a margin it does from a week on, and would then name three to four times as many plants.
 That needs the whole plant's changes of activity for the interval, read backwards, where a KPI query reads two states. We did not build it.
 
 ## Naming a station
@@ -105,7 +105,11 @@ That needs the whole plant's changes of activity for the interval, read backward
 `bottleneck` is now null unless the first candidate is *decided*:
 
 - Its tolerance is below 0.3. Over one hour, half of the sole candidates were wrong, and most had worked for 15 to 40 cycles beside one long stop.
-- It is the only candidate, or the logarithm of its estimated gain exceeds every other station's by 1 + 100 / √jobs.
+- It is the only candidate, or the logarithm of its estimated gain exceeds every other station's by 1 + 100 / √jobs, also if downtime counts as work.
+- Its starved and its blocked share are below its tolerance.
+
+The downtime and the last rule came from a test of the first version. That named a station that only filled the store before one with an availability of 50%, since neither waited and the working
+share alone decided. It also named the busiest station of a line that its source limits. `RandomShops` has neither. Counting downtime as work in the only margin fell to 87% over 30 days.
 
 A margin over the other *candidates* stayed at about 92% however large we made it. The margin over all stations reached 95 to 97%.
 With 60 in place of 100, 91% of the answers over 8 h were right, which is too close to the limit. An area names its sole candidate, or the plant's bottleneck; that was not measured.

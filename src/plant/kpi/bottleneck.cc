@@ -97,7 +97,8 @@ PotentialForest compute_potentials(const PlantDefinition& plant,
 }
 
 // Sorts `candidates`, which are among `loads`, by their estimated gain. Returns
-// the logarithm of the first one's gain over the highest other in `loads`.
+// the logarithm of the first one's gain over the highest other in `loads`, or
+// a lower value that results if downtime counts as work.
 double sort_by_gain(const PlantDefinition& plant,
                     std::span<const StationLoad> loads,
                     std::vector<StationLoad>& candidates) {
@@ -120,13 +121,18 @@ double sort_by_gain(const PlantDefinition& plant,
     double& max = max_potentials.try_emplace(root, potential).first->second;
     max = std::max(max, potential);
   }
-  const auto estimate_gain = [&](const StationLoad& load) -> double {
+  const auto estimate_gain = [&](const StationLoad& load,
+                                 bool counts_downtime = false) -> double {
     count_work_steps();
     const auto [root, potential] = get_position(load);
     const auto max = max_potentials.find(root);
-    if (max == max_potentials.end()) return -INFINITY;
+    if (max == max_potentials.end() || load.working_share <= 0)
+      return -INFINITY;
+    const float busy_share = std::max(
+        1 - load.starved_share - load.blocked_share, load.working_share);
     return potential - max->second +
-           kWorkExponent * std::log(load.working_share);
+           kWorkExponent *
+               std::log(counts_downtime ? busy_share : load.working_share);
   };
   std::vector<std::pair<double, StationLoad>> gains;
   gains.reserve(candidates.size());
@@ -136,12 +142,18 @@ double sort_by_gain(const PlantDefinition& plant,
                            [](const auto& entry) { return entry.first; });
   for (std::size_t index = 0; index < gains.size(); ++index)
     candidates[index] = gains[index].second;
-  double other_gain = -INFINITY;
-  for (const StationLoad& load : loads) {
-    if (load.object != candidates.front().object)
-      other_gain = std::max(other_gain, estimate_gain(load));
+  double margin = INFINITY;
+  for (const bool counts_downtime : {false, true}) {
+    const double first_gain =
+        estimate_gain(candidates.front(), counts_downtime);
+    if (std::isinf(first_gain)) return 0;
+    for (const StationLoad& load : loads) {
+      if (load.object != candidates.front().object)
+        margin =
+            std::min(margin, first_gain - estimate_gain(load, counts_downtime));
+    }
   }
-  return gains.front().first - other_gain;
+  return margin;
 }
 
 // `gain_margin` is a result of sort_by_gain. journal/bottleneck.md has the
@@ -150,11 +162,14 @@ bool is_first_decided(const std::vector<StationLoad>& candidates,
                       double gain_margin) {
   // Beyond it, the load is that of a few jobs or of one long stop.
   constexpr float kMaxTolerance = 0.3F;
-  if (candidates.empty() || candidates.front().tolerance >= kMaxTolerance)
+  if (candidates.empty()) return false;
+  const StationLoad& first = candidates.front();
+  // With a longer wait, a source, an oven or a pool may set the output.
+  if (first.tolerance >= kMaxTolerance ||
+      std::max(first.starved_share, first.blocked_share) >= first.tolerance)
     return false;
   return candidates.size() == 1 ||
-         gain_margin >
-             1 + 100 / std::sqrt(std::max(candidates.front().job_count, 1.0F));
+         gain_margin > 1 + 100 / std::sqrt(std::max(first.job_count, 1.0F));
 }
 
 // Returns them by falling load, and then by index.

@@ -122,6 +122,22 @@ TEST(StationLoadTest, BusiestStationIsNoBottleneckIfItOnlyFillsAStore) {
   }
 }
 
+TEST(StationLoadTest, BusiestStationIsNotNamedIfAnotherObjectSetsTheOutput) {
+  for (const auto& [interval, paint] :
+       {std::pair("0s", R"("cycle_time":"40s","mtbf":"10m","mttr":"10m")"),
+        std::pair("90s", R"("cycle_time":"20s")")}) {
+    TestPlant plant(format_plant_file(fmt::format(R"(
+        {{"name":"weld","type":"station","cycle_time":"60s","next":"store"}},
+        {{"name":"in","type":"source","interval":"{}","next":"weld"}},
+        {{"name":"store","type":"buffer","capacity":300,"initial_parts":100,"next":"paint"}},
+        {{"name":"paint","type":"station",{},"next":"out"}},
+        {{"name":"out","type":"sink"}})",
+                                                  interval, paint)),
+                    Mode::kForecast);
+    EXPECT_NE(plant.measure_until(8 * kHour).plant.bottleneck, 0) << interval;
+  }
+}
+
 TEST(StationLoadTest, ClearlySlowestStationIsTheOnlyCandidate) {
   TestPlant plant(format_two_calendar_plant(true, 20, 50));
   const Kpis kpis = plant.measure_until(8 * kHour).plant;

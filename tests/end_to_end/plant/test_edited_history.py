@@ -187,7 +187,7 @@ def test_queries_of_reused_name_and_renamed_area(start_cluster):
     assert parse_time(history["from"]) == reuse_time + 1
 
     areas = node.get_json(f"/v1/kpis?{interval}")["areas"]
-    assert areas["body"]["bottleneck"] == "former"
+    assert areas["body"]["bottleneck_candidates"][0] == "former"
     weld = node.get_json(f"/v1/kpis?object=weld&{interval}")["object"]
     for kpis, duration in (
         (areas["body"], rename_time - start_time),
