@@ -10,4 +10,4 @@
 - **Rejected.** No resend without a current watermark. A fault that clears within a backlog would keep bad quality until its next change.
 - **Tests.** `SourceTableTest.LostSourceThatFallsSilentAgainIsLoggedAgain` and `test_holds_again_in_the_grace_after_a_stall`.
 - **Cost.** A lost source that stays behind, and sends less often than every `max_hold`, has an outage after each request. After a stall beyond `max_hold`, commit waits for `--reconnect-grace`.
-- **Limit.** A new coordinator knows only the sources that report to it.
+- **Limit.** A new epoch ends that timeout, since a returning coordinator otherwise marked a source that had continued elsewhere (`SilenceFromAnEarlierEpochIsNotLogged`).

@@ -126,37 +126,55 @@ Time GateSources::get_poll_deadline(const Binding& binding) const {
              get_max_hold(context_.get_settings(), binding.entry.source()));
 }
 
-ReadingSet GateSources::take_poll_outages(Time close_time, Time frozen_time,
-                                          const ReplicaStore& replicas) {
-  std::set<SensorIndex> overdue_sensors;
-  std::map<std::string, Time> watermarks;
+GateSources::OverduePolls GateSources::list_overdue_polls(
+    Time close_time) const {
+  OverduePolls polls;
   for (const SensorIndex sensor : polled_sensors_) {
-    const Binding& binding = bindings_.at(sensor);
-    if (get_poll_deadline(binding) >= close_time ||
+    if (get_poll_deadline(bindings_.at(sensor)) < close_time &&
         get_primary(view_.configuration, context_.model.get_sensor_lp(
-                                             sensor)) != context_.get_index()) {
-      continue;
+                                             sensor)) == context_.get_index()) {
+      polls[sensor] = close_time;
     }
-    overdue_sensors.insert(sensor);
-    watermarks[binding.entry.source()] = kMinTime;
   }
+  return polls;
+}
+
+GateSources::OverduePolls GateSources::list_overdue_polls(
+    const ReadingSet& readings) const {
+  OverduePolls polls;
+  if (polled_sensors_.empty()) return polls;
+  for (const Reading& reading : readings) {
+    if (polled_sensors_.contains(reading.sensor))
+      polls.try_emplace(reading.sensor, reading.time - 1);
+  }
+  std::erase_if(polls, [this](const auto& poll) {
+    return get_poll_deadline(bindings_.at(poll.first)) >= poll.second;
+  });
+  return polls;
+}
+
+ReadingSet GateSources::take_poll_outages(OverduePolls polls, Time frozen_time,
+                                          const ReplicaStore& replicas) {
   ReadingSet outages;
-  if (overdue_sensors.empty()) return outages;
+  if (polls.empty()) return outages;
+  std::map<std::string, Time> watermarks;
+  for (const auto& [sensor, time] : polls)
+    watermarks[bindings_.at(sensor).entry.source()] = kMinTime;
   for (Reading outage :
        create_outage_readings(watermarks, kMinTime, replicas)) {
-    if (!overdue_sensors.contains(outage.sensor)) continue;
+    const auto poll = polls.find(outage.sensor);
+    if (poll == polls.end()) continue;
     // An earlier primary may have stored the last reading.
     Binding& binding = bindings_.at(outage.sensor);
     binding.last_time = std::max(binding.last_time, outage.time - 1);
-    if (get_poll_deadline(binding) >= close_time) {
-      overdue_sensors.erase(outage.sensor);
-      continue;
-    }
     outage.time = std::max(get_poll_deadline(binding), frozen_time) + 1;
-    outages.insert(outage);
+    if (get_poll_deadline(binding) < poll->second) {
+      outages.insert(outage);
+    } else {
+      polls.erase(poll);
+    }
   }
-  for (const SensorIndex sensor : overdue_sensors)
-    polled_sensors_.erase(sensor);
+  for (const auto& [sensor, time] : polls) polled_sensors_.erase(sensor);
   return outages;
 }
 

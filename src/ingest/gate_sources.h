@@ -65,10 +65,15 @@ class GateSources {
       const std::map<std::string, Time>& lost_watermarks, Time closed_time,
       const ReplicaStore& replicas) const;
 
-  // Returns an outage reading after `frozen_time` for each polled gate that has
-  // this node as its primary and whose next poll is overdue at `close_time`.
-  // It returns that sensor again only after another reading or epoch.
-  ReadingSet take_poll_outages(Time close_time, Time frozen_time,
+  // For each polled gate, a time through which it has no further reading.
+  using OverduePolls = std::map<SensorIndex, Time>;
+  // Of this primary, if `close_time` is closed.
+  OverduePolls list_overdue_polls(Time close_time) const;
+  // Those that the new `readings` end. Call it before record_reading.
+  OverduePolls list_overdue_polls(const ReadingSet& readings) const;
+  // Returns their outage readings, which follow `frozen_time`. A gate is listed
+  // again only after another reading or epoch.
+  ReadingSet take_poll_outages(OverduePolls polls, Time frozen_time,
                                const ReplicaStore& replicas);
 
  private:

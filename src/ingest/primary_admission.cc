@@ -403,9 +403,13 @@ void PrimaryAdmission::log_poll_outages(Time close_time) {
     return;
   }
   next_poll_check_time_ = close_time + kPollCheckInterval;
+  store_poll_outages(gate_sources_.list_overdue_polls(close_time));
+}
+
+void PrimaryAdmission::store_poll_outages(GateSources::OverduePolls polls) {
   ReadingSet admitted;
   for (const Reading& outage : gate_sources_.take_poll_outages(
-           close_time, get_frozen_time(), replicas_)) {
+           std::move(polls), get_frozen_time(), replicas_)) {
     if (has_sensor(outage)) admitted.insert(outage);
   }
   if (!admitted.empty()) store_readings(admitted);
@@ -424,6 +428,12 @@ void PrimaryAdmission::store_readings(const ReadingSet& readings) {
 
 void PrimaryAdmission::store_source_readings(const Request& request,
                                              const ReadingSet& readings) {
+  // A poller can return before a wave has passed its deadline.
+  GateSources::OverduePolls polls = gate_sources_.list_overdue_polls(readings);
+  std::erase_if(polls, [this](const auto& poll) {
+    return poll.second <= get_frozen_time();
+  });
+  store_poll_outages(std::move(polls));
   for (const Reading& reading : readings) {
     if (!context_.model.model->is_outage_logged(reading.sensor)) continue;
     outage_planner_.record_reading(reading);

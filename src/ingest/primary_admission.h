@@ -121,6 +121,7 @@ class PrimaryAdmission {
   void log_outages(const pb::Directive::Wave& wave);
   // For the writers without a hold that have stopped polling.
   void log_poll_outages(Time close_time);
+  void store_poll_outages(GateSources::OverduePolls polls);
   void close_time(Time time);
   const Segment& get_tail(SensorIndex sensor) const;
   void store_readings(const ReadingSet& readings);

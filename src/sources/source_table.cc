@@ -52,6 +52,8 @@ void SourceTable::reset_sources(const std::vector<std::string>& holders,
   }
   // The register may have lost the writes that had these versions.
   for (auto& [name, closed] : closed_sources_) closed.source_version = 0;
+  // Another coordinator may have heard from these since.
+  for (auto& [name, source] : non_holders_) source.silence_time.reset();
   lost_sources_ = std::move(lost_sources);
   record_interruption(running_time);
 }

@@ -68,6 +68,14 @@ TEST_F(SourceTableTest, LostSourceThatFallsSilentAgainIsLoggedAgain) {
   EXPECT_EQ(table_.get_unlogged_losses().size(), 2);
 }
 
+TEST_F(SourceTableTest, SilenceFromAnEarlierEpochIsNotLogged) {
+  run_until(20 * kSecond);
+  run_until(25 * kSecond, [](Time now) { return now - 10 * kSecond; });
+  table_.reset_sources({}, table_.get_lost_sources(), now_, now_);
+  run_until(60 * kSecond);
+  EXPECT_EQ(table_.get_unlogged_losses().size(), 1);
+}
+
 TEST_F(SourceTableTest, SourceThatHasNeverHeldIsNotLogged) {
   table_.record_report("other",
                        {.watermark = -kMinute, .is_unregistered = true}, 0);

@@ -52,7 +52,12 @@ TEST_F(ClockStepTest, ALargeStepEndsTheHoldBeforeTheLagBound) {
   constexpr Duration kLatency = 1500 * kMillisecond;
   send_batches(5 * kSecond, kLatency, /*has_readings=*/false);
   ASSERT_EQ(read_source_state(), "current");
-  send_batches(400 * kMillisecond, kHour, /*has_readings=*/false);
+  for (int count = 0; count < 20; ++count) {
+    send_batches(kFlushInterval, kHour, /*has_readings=*/false);
+    EXPECT_LT(get_cluster().get_time() -
+                  get_cluster().get_service(2).get_statistics().commit_point,
+              2 * kSecond);
+  }
   EXPECT_EQ(read_source_state(), "wrong_clock");
 }
 

@@ -220,6 +220,16 @@ TEST_F(CloseOutageTest,
             stop_time + 15 * kSecond);
 }
 
+TEST_F(CloseOutageTest, APollBeforeItsOverdueTimeIsClosedStillEndsAnOutage) {
+  ScriptedCluster& cluster = start_cluster();
+  send_periodic_readings(/*increase=*/0);
+  send_gate_reading("", cluster.get_time() + 30 * kSecond);
+  ASSERT_TRUE(wait_for_commit(2, 31 * kSecond));
+  const auto readings = list_readings(2, kGateSensor);
+  ASSERT_EQ(readings.size(), 12);
+  EXPECT_TRUE(is_outage_reading(readings[10]));
+}
+
 TEST_F(CloseOutageTest, ANewPrimaryContinuesTheTimeoutOfAPolledSensor) {
   ScriptedCluster& cluster = start_cluster({.lps_per_node = 2});
   for (int count = 0; count < 3; ++count)

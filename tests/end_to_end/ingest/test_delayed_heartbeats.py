@@ -9,7 +9,7 @@ from urllib.parse import urlsplit
 import pytest
 
 from harness.client import SECOND
-from local_cluster import wait_until
+from local_cluster import parse_time, wait_until
 
 HEARTBEAT = {"source": "gateway", "max_disorder": "500ms", "readings": []}
 DELAY_SECONDS = 8
@@ -31,6 +31,10 @@ def acquire_hold(cluster):
     cluster.send_until_decided("POST", "/v1/readings", HEARTBEAT)
     sources = cluster.get_json("/v1/status")["sources"]
     return any(source["holding"] for source in sources)
+
+
+def get_watermark(cluster):
+    return parse_time(cluster.get_json("/v1/status")["sources"][0]["watermark"])
 
 
 def test_a_heartbeat_that_was_current_at_its_headers_starts_a_hold(start_cluster):
@@ -58,15 +62,19 @@ def test_a_delayed_heartbeat_releases_no_later_reading(start_cluster, has_waterm
     sensors = cluster.get_json("/v1/sensors")["sensors"]
     sensor = next(x["name"] for x in sensors if x["kind"] == "analog")
     wait_until(lambda: acquire_hold(cluster))
+    # A hold begins at the commit point, which a later heartbeat passes.
+    start_time = get_watermark(cluster)
+    wait_until(lambda: acquire_hold(cluster) and get_watermark(cluster) > start_time)
     reading_time = time.time_ns()
     heartbeat = HEARTBEAT
     if has_watermark:
         heartbeat = {"source": "gateway", "watermark": reading_time - 1, "readings": []}
     # The network delays the whole heartbeat.
     wait_until(lambda: time.time_ns() > reading_time + 3 * SECOND)
+    former_watermark = get_watermark(cluster)
     cluster.send_until_decided("POST", "/v1/readings", heartbeat)
-    # Commit would follow an advanced watermark within this time.
-    time.sleep(0.5)
+    wait_until(lambda: get_watermark(cluster) > former_watermark)
+    cluster.wait_for_commit(get_watermark(cluster))
 
     readings = [{"sensor": sensor, "time": reading_time, "value": 1}]
     batch = {**heartbeat, "readings": readings}

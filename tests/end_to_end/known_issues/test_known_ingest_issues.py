@@ -54,3 +54,20 @@ def test_silence_after_part_of_a_backlog_is_unobserved(start_api):
     kpis = get_weld_kpis(api, start, start + SECOND)
 
     check_promise(kpis["observed_share"] == 0, kpis)
+
+
+# Known issue: A briefly delayed heartbeat without a timestamp makes readings late.
+@timing_dependent_failure
+def test_reading_after_a_delayed_heartbeat_is_stored(start_api):
+    api = start_api(create_plant(LINE, "weld.analog"), "--max-hold=60s")
+    source = {"source": "gateway", "max_disorder": "100ms"}
+    wait_until(lambda: api.post_readings([], **source).status == 200)
+    reading = create_reading("weld.analog", time.time_ns(), 1)
+    # The heartbeat is in transit, and the reading waits for its response.
+    time.sleep(1.4)
+    api.post_readings([], **source)
+    time.sleep(0.5)
+
+    response = api.post_readings([reading], **source)
+
+    check_promise(response.status == 200, response.body)
