@@ -7,4 +7,4 @@
   400 ms apart once three are pending. The script's lag is 1.1 s after 406 changes, and 1.4 s after 23 edits (one run each).
 - **Tests.** `ChangePacingTest`.
 - **Cost.** Changes are slower, down to one in 2 s during a catch-up or an overload. Concurrent changes of the settings can then get 503.
-- **Limit.** A change does not wait longer, so that it fits its request. The lag can still grow if a recovery and its catch-up take over 2 s.
+- **Fixed since.** The lag [still grew](short_epochs_do_not_catch_up.md) if a recovery and its catch-up took over 2 s.

@@ -71,6 +71,13 @@ class TimeoutBackoff {
     std::ranges::sort(sorted);
     median_recovery_duration_ = sorted[sorted.size() / 2];
   }
+  // The shorter of the last two, if both are recent. One alone may have been
+  // slow because of its fault.
+  Duration get_recovery_duration() const {
+    return now_ < recovery_expiry_time_
+               ? std::min(recovery_duration_, previous_recovery_duration_)
+               : 0;
+  }
   void record_wave(Time commit_time, Duration backlog,
                    Duration cluster_task_duration) {
     cluster_task_duration_ = cluster_task_duration;
@@ -145,13 +152,6 @@ class TimeoutBackoff {
   }
   Duration get_engine_start_timeout() const {
     return is_engine_starting() ? engine_start_timeout_ : 0;
-  }
-  // The shorter of the last two, if both are recent. One alone may have been
-  // slow because of its fault.
-  Duration get_recovery_duration() const {
-    return now_ < recovery_expiry_time_
-               ? std::min(recovery_duration_, previous_recovery_duration_)
-               : 0;
   }
   bool is_engine_starting() const {
     return commit_count_ < kStartingCommitCount;

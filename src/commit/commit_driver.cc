@@ -30,8 +30,10 @@ constexpr Duration kBlockedDuration = 5 * kIdleWaveInterval;
 constexpr Duration kStallDuration = kSecond;
 constexpr Duration kSlowBacklog = kSecond;
 // While the commit point trails by more than kMaxChangeBacklog, changes are
-// this far apart, which leaves a request time to succeed.
+// this far apart, which leaves a request time to succeed, or this many
+// recoveries. An epoch costs about two, so most of the time reduces the lag.
 constexpr Duration kTrailingChangeInterval = 2 * kSecond;
+constexpr int kRecoveriesPerTrailingChange = 8;
 constexpr Duration kMaxChangeBacklog = 2 * kShortPacingDuration;
 static_assert(kTrailingChangeInterval < kRequestTimeout);
 // Grants that trail by less than this are still faster than a wave.
@@ -217,6 +219,7 @@ void CommitDriver::handle_report(const pb::Report& report) {
   std::optional<Time> written_time;
   if (final_time > final_time_) {
     written_time = final_time_ = final_time;
+    pacer_.record_closable_time(wave.target_time);
   }
   if (bulk_steps_.is_active()) {
     written_time = bulk_steps_.take_written_step(
@@ -339,7 +342,9 @@ Duration CommitDriver::get_min_change_interval() const {
                limit ? limit->watermark : kMaxTime);
   return unpaced_target - commit_time_ >
                  kMaxChangeBacklog + settings.round_interval()
-             ? kTrailingChangeInterval
+             ? std::max(kTrailingChangeInterval,
+                        kRecoveriesPerTrailingChange *
+                            context_.backoff.get_recovery_duration())
              : 0;
 }
 
@@ -443,7 +448,7 @@ void CommitDriver::start_wave(std::optional<Time> bulk_split_time) {
     grants_.void_grants(wave_number_);
     wave.set_voids_grants(true);
   }
-  waves_.push_back({wave_start_time_, close_time_});
+  waves_.push_back({wave_start_time_, close_time_, get_target_time()});
   announced_time_ = commit_time_;
   directive.set_epoch(proposer_.get_ballot());
   directive.set_commit_time(commit_time_);

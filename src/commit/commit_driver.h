@@ -87,6 +87,8 @@ class CommitDriver {
   struct Wave {
     Time start_time = 0;
     Time close_time = 0;
+    // Later than close_time while the simulation has a backlog.
+    Time target_time = 0;
   };
 
   // The value of reopen_end_time_ if ingest is blocked now.

@@ -46,5 +46,19 @@ TEST_F(LatenessPacerTest, FrequentInterruptionsDoNotAccumulate) {
   }
 }
 
+TEST_F(LatenessPacerTest, BacklogFromBeforeAnInterruptionIsNotPaced) {
+  const Time closable_time = now_ - kSecond;
+  const Time commit_time = closable_time - kMinute;
+  pacer_.record_closable_time(closable_time);
+  now_ += 300 * kMillisecond;
+
+  pacer_.record_interruption(commit_time, now_ - kSecond - commit_time, kSecond,
+                             now_);
+
+  EXPECT_EQ(pacer_.get_limit(now_), closable_time);
+  run_for(kSecond);
+  EXPECT_EQ(pacer_.get_limit(now_), kMaxTime);
+}
+
 }  // namespace
 }  // namespace twinwarp

@@ -33,6 +33,37 @@ TEST_F(ChangePacingTest, CommitContinuesDuringChangesOfTheSettings) {
   expect_current_commit_point([this] { set_lateness(kSecond); });
 }
 
+TEST_F(ChangePacingTest, CommitCatchesUpBetweenChangesWithSlowRecoveries) {
+  ClusterOptions options;
+  options.settings.set_failure_timeout(5 * kSecond);
+  ScriptedCluster& cluster = start_cluster(options);
+  const auto set_logs_stalled = [&](bool is_stalled) {
+    for (const NodeIndex node : cluster.list_nodes())
+      cluster.get_disk(node).is_log_stalled = is_stalled;
+  };
+  const Time end_time = cluster.get_time() + kMinute;
+  int change_count = 0;
+  Duration max_lag = 0;
+  while (cluster.get_time() < end_time) {
+    pb::SettingsChange change;
+    change.set_lateness(kSecond);
+    const auto future = start_future<pb::Settings>([&](const auto& done) {
+      cluster.get_service(0).change_settings(change, done);
+    });
+    if (cluster.wait_for_result(future, 10 * kSecond).ok()) {
+      ++change_count;
+      set_logs_stalled(true);
+      cluster.run_for(1500 * kMillisecond);
+      set_logs_stalled(false);
+    }
+    max_lag = std::max(
+        max_lag, cluster.get_time() -
+                     cluster.get_service(0).get_statistics().commit_point);
+  }
+  EXPECT_LT(max_lag, 8 * kSecond);
+  EXPECT_GT(change_count, 5);
+}
+
 TEST_F(ChangePacingTest, CommitContinuesDuringEdits) {
   std::uint64_t parent_id = 0;
   expect_current_commit_point([&] {
