@@ -696,9 +696,15 @@ void Membership::relieve_degraded_nodes(const pb::Configuration& current) {
     return now - entry.second.slow_time < kInitialRelief &&
            !entry.second.is_drained;
   };
+  // Such nodes cross the threshold in turn, sooner with a relieved one's LPs.
+  const auto is_nearly_starved = [](const auto& entry) {
+    return entry.second.load.is_nearly_starved() && !entry.second.is_evicted;
+  };
   const bool is_slowness_common =
-      std::cmp_greater(std::ranges::count_if(nodes_, was_slow),
-                       kMaxFaultCount) &&
+      (std::cmp_greater(std::ranges::count_if(nodes_, was_slow),
+                        kMaxFaultCount) ||
+       std::cmp_greater(std::ranges::count_if(nodes_, is_nearly_starved),
+                        std::max(kMaxFaultCount, nodes_.size() / 2))) &&
       !has_blocked_log(current, degraded);
   // Many degraded nodes have a common cause, which moving LPs would not remove.
   if (degraded.size() > kMaxFaultCount) return;

@@ -52,12 +52,15 @@ class StallMeter {
     load.set_cpu_percent(100 * last_window_.busy_time /
                          std::max(last_window_.duration, kSecond));
     load.set_task_microseconds(task_duration_ / kMicrosecond);
+    load.set_is_nearly_starved(last_window_.is_nearly_starved() ||
+                               previous_window_.is_nearly_starved());
     return load;
   }
 
  private:
   struct Window {
     bool is_starved() const { return stall_time > duration * 2 / 3; }
+    bool is_nearly_starved() const { return stall_time > duration / 3; }
 
     Duration duration = 0;
     Duration busy_time = 0;

@@ -7,7 +7,8 @@
 namespace twinwarp::simulator {
 namespace {
 
-TEST(StarvedNodeTest, IsRelievedDespiteALongFailureTimeout) {
+// Returns the state of the starved node.
+pb::Member::State run_starved_cluster(Duration other_nodes_max_delay) {
   Parameters parameters{.node_count = 5,
                         .uses_plant = true,
                         .settings = get_default_settings(),
@@ -22,12 +23,23 @@ TEST(StarvedNodeTest, IsRelievedDespiteALongFailureTimeout) {
   cluster.create_cluster();
   environment.run_for(3 * kSecond);
 
+  for (NodeIndex node = 0; node < 4; ++node)
+    cluster.get_machine(node).get_process()->set_max_scheduling_delay(
+        other_nodes_max_delay);
   cluster.get_machine(4).get_process()->set_max_scheduling_delay(400 *
                                                                  kMillisecond);
   environment.run_for(12 * kSecond);
 
   const pb::Configuration& configuration = cluster.find_newest_configuration();
-  EXPECT_EQ(find_member(configuration, 4)->state(), pb::Member::RELIEVED);
+  return find_member(configuration, 4)->state();
+}
+
+TEST(StarvedNodeTest, IsRelievedDespiteALongFailureTimeout) {
+  EXPECT_EQ(run_starved_cluster(0), pb::Member::RELIEVED);
+}
+
+TEST(StarvedNodeTest, IsNotRelievedIfMostOthersAreNearlyStarved) {
+  EXPECT_NE(run_starved_cluster(50 * kMillisecond), pb::Member::RELIEVED);
 }
 
 }  // namespace
