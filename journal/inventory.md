@@ -73,4 +73,5 @@ two of four requests still changed the epoch: elections took up to 204 ms, proba
 Two requests then changed no epoch at a load average of 45, and stalled commit for 1.6 and 2.2 s.
 
 On a loaded host, 123,209 bodies on five nodes later took the lag to 5.5 s, with five changes of epoch, and to 12.3 s on four shared cores. In the first run each protocol thread used 4.0 to 4.5 s.
-Executing events was 29% of the samples, writing batches 17% and applying them 14%; memory copies were 13%. No single function explains the stall, and each epoch repeats the census. It is not fixed.
+Executing events was 29% of the samples, writing batches 17% and applying them 14%; memory copies were 13%. No single function explains the stall, and each epoch repeats the census.
+[A later profile over time](bugs/plant_inventory_stalls_commit.md) found that most of this work could be done before commit waits for it.

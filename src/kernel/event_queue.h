@@ -80,7 +80,7 @@ class EventQueue {
 
   // Returns all entries, in a deterministic order.
   std::vector<QueueEntry> list_entries() const {
-    std::vector<QueueEntry> entries = heap_;
+    std::vector<QueueEntry> entries(heap_.begin(), heap_.end());
     entries.insert(entries.end(), run_.begin() + run_index_, run_.end());
     buckets_.list_entries(entries);
     return entries;
@@ -106,14 +106,24 @@ class EventQueue {
  private:
   static constexpr std::size_t kMinRunSize = 32;
 
+  // The heap may have a whole instant, such as that of an inventory. Reading
+  // the pool would cost two cache misses for each comparison then.
+  struct HeapEntry : QueueEntry {
+    // The next two members of the event's key.
+    std::uint64_t depth_and_sender;
+  };
+
   bool is_earlier(const QueueEntry& left, const QueueEntry& right) const {
     if (left.time != right.time) return left.time < right.time;
     return get_item(left).get_key() < get_item(right).get_key();
   }
 
   auto get_heap_order() const {
-    return [this](const QueueEntry& later, const QueueEntry& earlier) {
-      return is_earlier(earlier, later);
+    return [this](const HeapEntry& later, const HeapEntry& earlier) {
+      return earlier.time == later.time &&
+                     earlier.depth_and_sender != later.depth_and_sender
+                 ? earlier.depth_and_sender < later.depth_and_sender
+                 : is_earlier(earlier, later);
     };
   }
 
@@ -123,7 +133,8 @@ class EventQueue {
   }
 
   [[gnu::noinline]] void push_to_heap(QueueEntry entry) {
-    heap_.push_back(entry);
+    const Item& item = get_item(entry);
+    heap_.push_back({entry, std::uint64_t{item.depth} << 32 | item.sender});
     std::push_heap(heap_.begin(), heap_.end(), get_heap_order());
   }
 
@@ -153,7 +164,7 @@ class EventQueue {
   std::vector<std::uint32_t> free_slots_;
   std::vector<QueueEntry> run_;
   std::size_t run_index_ = 0;
-  std::vector<QueueEntry> heap_;
+  std::vector<HeapEntry> heap_;
   TimeBuckets buckets_;
 };
 

@@ -100,14 +100,13 @@ void HistoryRecorder::export_through(Time time,
 
 void HistoryRecorder::export_tentatively(Time time,
                                          std::span<ObjectTimeline> objects,
-                                         TentativeSink& sink,
-                                         std::size_t max_object_count) {
+                                         TentativeSink& sink) {
   const std::vector<std::uint32_t> changed_indexes = take_changed_indexes(time);
   std::vector<TimedIndex> deferred;
-  if (changed_indexes.size() > max_object_count) {
+  if (changed_indexes.size() > max_object_count_) {
     for (const std::uint32_t index : changed_indexes)
       deferred.emplace_back(get_valid_time(index) + 1, index);
-    const auto first = deferred.begin() + std::ptrdiff_t(max_object_count);
+    const auto first = deferred.begin() + std::ptrdiff_t(max_object_count_);
     std::ranges::nth_element(deferred, first);
     deferred.erase(deferred.begin(), first);
     std::ranges::sort(deferred, {}, &TimedIndex::second);

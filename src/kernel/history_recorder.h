@@ -22,7 +22,9 @@ namespace twinwarp {
 // `objects` of the engine.
 class HistoryRecorder {
  public:
-  explicit HistoryRecorder(Time start_time) : exported_time_(start_time) {}
+  // A tentative export has at most `max_object_count` objects.
+  HistoryRecorder(Time start_time, std::size_t max_object_count)
+      : max_object_count_(max_object_count), exported_time_(start_time) {}
 
   void add_transmission(const Transmission& transmission, std::uint32_t index);
   void cancel_transmission(const AntiMessage& anti_message,
@@ -34,7 +36,9 @@ class HistoryRecorder {
     const Time time = record.event.time;
     if (time <= observed_time_) return report_state(record, index, state);
     if (time <= exported_time_) return revise_history(time, index);
+    if (has_earlier_change(record)) return;
     state_changes_.emplace(time, index);
+    count_changed_object(time);
   }
   void undo_state_change(const Transmission& event, std::uint32_t index);
 
@@ -46,14 +50,20 @@ class HistoryRecorder {
     return std::min(revision_time_ - 1, exported_time_) + 1;
   }
 
+  // See TimeWarpEngine::find_large_instant.
+  Time find_large_instant() const {
+    return large_instant_time_ > exported_time_ ? large_instant_time_
+                                                : kMaxTime;
+  }
+
   // Passes the revised history, and the new history through `time`, to `sink`
   // unless that is null.
   void export_through(Time time, std::span<ObjectTimeline> objects,
                       CommitSink* sink);
-  // The same, after revoking what it replaces, for the `max_object_count`
+  // The same, after revoking what it replaces, for the max_object_count_
   // objects that are furthest behind. The others stay unexported.
   void export_tentatively(Time time, std::span<ObjectTimeline> objects,
-                          TentativeSink& sink, std::size_t max_object_count);
+                          TentativeSink& sink);
   // Requires: the history through `time` is exported and final.
   void release_through(Time time);
 
@@ -72,6 +82,25 @@ class HistoryRecorder {
       absl::btree_map<std::pair<Time, TransmissionId>, ReceivedEvent>;
   using TimedIndex = std::pair<Time, std::uint32_t>;
 
+  // Whether the object has already changed in the instant of `record`.
+  static bool has_earlier_change(const ExecutionRecord& record) {
+    for (RecordLink link = record.previous; link.time == record.event.time;
+         link = link.record->previous) {
+      if (link.record->change_size > 0) return true;
+    }
+    return false;
+  }
+  // The majority vote of Boyer and Moore, since stragglers interrupt an
+  // instant.
+  void count_changed_object(Time time) {
+    if (vote_count_ == 0) voted_time_ = time;
+    if (time != voted_time_) {
+      --vote_count_;
+    } else if (++vote_count_ > max_object_count_) {
+      large_instant_time_ = std::min(find_large_instant(), time);
+      vote_count_ = 0;
+    }
+  }
   void report_state(ExecutionRecord& record, std::uint32_t index,
                     std::string_view state);
   // Records that what was exported of the object is wrong from `time` on.
@@ -88,6 +117,7 @@ class HistoryRecorder {
   void record_states(Time from, Time to, ObjectTimeline& object,
                      CommitSink& sink);
 
+  const std::size_t max_object_count_;
   Time exported_time_;
   // Receives the uncommitted history through observed_time_.
   ExecutionObserver* observer_ = nullptr;
@@ -95,9 +125,12 @@ class HistoryRecorder {
   // Scratch space. Never empty.
   std::vector<ChangedWord> changed_words_{1};
   EventMap events_;
-  // After exported_time_. An entry stays after a rollback.
+  // The instants after exported_time_. An entry stays after a rollback.
   std::priority_queue<TimedIndex, std::vector<TimedIndex>, std::greater<>>
       state_changes_;
+  Time voted_time_ = kMinTime;
+  std::size_t vote_count_ = 0;
+  Time large_instant_time_ = kMaxTime;
   // The earliest revised time of each object, and of all.
   absl::btree_map<std::uint32_t, Time> revisions_;
   Time revision_time_ = kMaxTime;

@@ -43,7 +43,7 @@ TimeWarpEngine::Implementation::Implementation(
       arena_(snapshot.objects),
       log_(!options.object_blocks.empty()),
       context_(model.get_object_count(), &log_),
-      history_(snapshot.time),
+      history_(snapshot.time, options.max_step_object_count),
       snapshot_index_(options.snapshot_times, snapshot.objects.size()),
       committed_time_(snapshot.time),
       reading_digest_(snapshot.reading_digest),
@@ -267,7 +267,11 @@ void TimeWarpEngine::export_history(Time time, TentativeSink& sink) {
   TWINWARP_CHECK(engine.options_.records_history);
   engine.history_.export_tentatively(
       std::max(time, engine.history_.get_exported_time()), engine.objects_,
-      sink, engine.options_.max_step_object_count);
+      sink);
+}
+
+Time TimeWarpEngine::find_large_instant() const {
+  return implementation_->history_.find_large_instant();
 }
 
 Time TimeWarpEngine::get_pending_time() {

@@ -154,6 +154,9 @@ class TimeWarpEngine {
   // The exported history equals the executed history before the returned time.
   // A caller of export_history caps its GVT reports there.
   Time get_unexported_time() const;
+  // Returns an instant after the last export that has changed more than
+  // max_step_object_count objects, usually the first, or kMaxTime.
+  Time find_large_instant() const;
   // Events through `time` may use `bytes` more than memory_budget_bytes.
   void reserve_memory(Time time, std::size_t bytes);
   // Undoes the events after `time`. Requires: time >= the committed time.

@@ -85,6 +85,36 @@ class TwoWorkerTest : public testing::Test {
   TimeWarpEngine second_ = create_engine(model_, {0, 1}, 1);
 };
 
+TEST(LargeInstantTest, HasMoreObjectsThanOneExport) {
+  const FunctionModel model(forward_state);
+  TimeWarpEngine engine = create_engine(
+      model, {0, 0}, 0, {.max_step_object_count = 1, .records_history = true});
+  const auto execute_reading = [&](Time time, SensorIndex sensor) {
+    engine.add_reading({time, sensor, kIncrement});
+    engine.run_events(1000, 1000);
+  };
+  for (const Time time : {10, 20}) execute_reading(time, 0);
+  EXPECT_EQ(engine.find_large_instant(), kMaxTime);
+
+  for (const SensorIndex sensor : {0, 1}) execute_reading(30, sensor);
+
+  EXPECT_EQ(engine.find_large_instant(), 30);
+}
+
+TEST(LargeInstantTest, ManyChangesOfOneObjectAreOneEntryOfTheHistory) {
+  const FunctionModel model([](const Event& event, EventContext& context) {
+    if (event.depth % 2 == 0) ++context.modify_state<std::int64_t>();
+    if (event.depth < 20) context.send_event(0, 0, Payload());
+  });
+  TimeWarpEngine engine = create_engine(
+      model, {0, 0}, 0, {.max_step_object_count = 1, .records_history = true});
+
+  engine.add_reading({.time = 10});
+  engine.run_events(1000, 1000);
+
+  EXPECT_EQ(engine.find_large_instant(), kMaxTime);
+}
+
 TEST_F(TwoWorkerTest, ARestartedWorkerCancelsNoEventOfItsPredecessor) {
   execute_reading(10, kSendConstant);
   deliver_batches(first_, second_);

@@ -30,6 +30,8 @@ constexpr std::size_t kBytesPerQueuedReading = 512;
 // History is written this far past the time that could be closed now, so that a
 // wave finds it durable. See journal/write-ahead-commit.md.
 constexpr Duration kWriteAhead = 200 * kMillisecond;
+// The same for an instant that takes many batches.
+constexpr Duration kLargeWriteAhead = 800 * kMillisecond;
 // With more lag than this, only waves write history, and only what they need.
 // Late readings and rollbacks would revoke the rest many times.
 constexpr Duration kMaxWriteAheadLag = 2 * kLead;
@@ -189,8 +191,13 @@ void LiveTimeline::close_time(Time time, bool is_bulk) {
   }
   closed_time_ = std::max(closed_time_, time);
   // Speculation, and the records of its rollbacks, may have filled the engine.
+  extend_reserve(closed_time_);
+}
+
+void LiveTimeline::extend_reserve(Time time) {
+  reserve_end_time_ = std::max(reserve_end_time_, time);
   // MemoryAccount keeps a quarter for the work that advances the commit point.
-  engine_.reserve_memory(closed_time_, context_.memory_budget_bytes / 4);
+  engine_.reserve_memory(reserve_end_time_, context_.memory_budget_bytes / 4);
 }
 
 void LiveTimeline::start_bulk_step() {
@@ -283,6 +290,9 @@ bool LiveTimeline::advance_horizon() {
     return false;
   }
   target = limit_step_end(target);
+  // A step that starts with free memory may finish. The rest of a large one,
+  // such as an inventory, would otherwise run only when commit waits for it.
+  if (!is_bulk() && !is_memory_short()) extend_reserve(target);
   step_reading_count_ = load_readings(target);
   const std::uint64_t executed_count = engine_.get_statistics().executed_count;
   if (horizon_ >= covered_time_) {
@@ -311,12 +321,20 @@ bool LiveTimeline::has_backlog() const {
   return get_closable_time() > final_time_ + kMaxWriteAheadLag;
 }
 
+Time LiveTimeline::find_due_large_instant() const {
+  const Time time = engine_.find_large_instant();
+  return time <= get_closable_time() + kLargeWriteAhead ? time : kMinTime;
+}
+
 Time LiveTimeline::get_batch_end_time() const {
+  const Time large_time = find_due_large_instant();
   const Time closable_time =
-      std::clamp(get_closable_time(), closed_time_,
+      std::clamp(std::max(get_closable_time(), large_time), closed_time_,
                  closed_time_ + (has_backlog() ? 0 : kLead));
-  const Time target = std::clamp(closable_time + kWriteAhead, covered_time_,
-                                 std::min(horizon_, get_bulk_limit()));
+  Time target = std::clamp(closable_time + kWriteAhead, covered_time_,
+                           std::min(horizon_, get_bulk_limit()));
+  // The objects that a batch leaves out keep GVT at the end of the one before.
+  if (large_time > covered_time_ + 1) target = std::min(target, large_time - 1);
   std::uint64_t event_count = 0;
   for (const auto& [end_time, count] : steps_) {
     if (end_time >= target) break;
@@ -403,7 +421,10 @@ std::size_t LiveTimeline::get_bulk_bytes() const {
 }
 
 void LiveTimeline::write_needed_history(LogWriter& writer) {
-  write_history_through(closed_time_ + kWriteAhead / 2, writer);
+  write_history_through(
+      std::max(closed_time_ + kWriteAhead / 2,
+               std::min(find_due_large_instant(), closed_time_ + kLead)),
+      writer);
 }
 
 void LiveTimeline::write_history_ahead(LogWriter& writer) {

@@ -111,6 +111,8 @@ class LiveTimeline {
   // The time through which the history of a bulk step can be recorded.
   Time get_bulk_limit() const;
   bool is_memory_short() const;
+  // Lets the events through `time` exceed the engine's budget.
+  void extend_reserve(Time time);
   void send_batches();
   // The next epoch executes the readings after a switch.
   bool is_executable(const Reading& reading) const {
@@ -142,6 +144,8 @@ class LiveTimeline {
   bool needs_projection(Time now);
   // If no source held the commit point.
   Time get_closable_time() const;
+  // Returns an instant whose many batches should start now, or kMinTime.
+  Time find_due_large_instant() const;
   // The time to which the next history batch extends.
   Time get_batch_end_time() const;
   void write_batch(LogWriter& writer);
@@ -156,6 +160,7 @@ class LiveTimeline {
   // The engine has freed its history through this time.
   Time final_time_;
   Time closed_time_;
+  Time reserve_end_time_ = kMinTime;
   pb::EarlierWaves earlier_waves_;
   // The end of the last history batch, or of the bulk step being recorded.
   Time covered_time_;
