@@ -6,9 +6,9 @@
 #include <future>
 #include <nlohmann/json.hpp>
 #include <semaphore>
-#include <thread>
 
 #include "absl/cleanup/cleanup.h"
+#include "base/core_count.h"
 #include "base/record_codec.h"
 #include "client/blocking_retry.h"
 #include "cluster/version_history.h"
@@ -195,7 +195,7 @@ absl::StatusOr<std::vector<ReplayedPart>> replay_parts(
   const Time from = origin.get_snapshot().time;
   if (thread_count == 0) {
     thread_count = std::min<std::int64_t>(
-        {std::thread::hardware_concurrency(), (to - from) / kMinPartLength,
+        {count_usable_cores(), (to - from) / kMinPartLength,
          static_cast<std::int64_t>(kMaxReplayedObjectCount /
                                    origin.get_snapshot().objects.size())});
   }

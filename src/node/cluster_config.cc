@@ -6,11 +6,11 @@
 #include <nlohmann/json.hpp>
 #include <regex>
 #include <set>
-#include <thread>
 
 #include "absl/strings/ascii.h"
 #include "absl/strings/str_replace.h"
 #include "api/ingest/admission.h"
+#include "base/core_count.h"
 #include "base/files.h"
 
 namespace twinwarp {
@@ -300,8 +300,7 @@ absl::StatusOr<ClusterConfig> parse_cluster_config(
   }
   read_memory_budget(reader, config.memory_budget_bytes);
   config.scenario_thread_count = reader.read_integer(
-      "scenario_threads",
-      std::clamp(std::thread::hardware_concurrency(), 1U, 4U), 1, 256);
+      "scenario_threads", std::min(count_usable_cores(), 4U), 1, 256);
   config.forecast_horizon = reader.read_duration(
       "forecast_horizon", config.forecast_horizon, 0, 24 * kHour);
   config.baseline_threshold = reader.read_duration(

@@ -5,10 +5,10 @@
 #include <sys/resource.h>
 
 #include <boost/asio/post.hpp>
-#include <thread>
 
 #include "api/query/late_routes.h"
 #include "api/scenario/scenario_routes.h"
+#include "base/core_count.h"
 #include "model/model_version.h"
 #include "node/allocator.h"
 #include "node/backup_routes.h"
@@ -97,7 +97,7 @@ absl::Status NodeIncarnation::start(DiskStorage::EarlierLayout earlier_layout) {
           .zone = config_.nodes[index_].zone,
           .is_tiebreaker = find_tiebreaker(config_.list_zones()) == index_,
           .configured_zones = config_.list_zones(),
-          .core_count = std::max(1U, std::thread::hardware_concurrency()),
+          .core_count = count_usable_cores(),
           .memory_budget_bytes = config_.memory_budget_bytes,
           .has_unbounded_optimism = config_.has_unbounded_optimism,
           .model_loader = {std::bind_front(load_node_model, config_.slow_lp),

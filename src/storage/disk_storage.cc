@@ -8,6 +8,7 @@
 
 #include "base/check.h"
 #include "base/cooperative_yield.h"
+#include "base/core_count.h"
 #include "base/system_clock.h"
 #include "storage/conversion/conversion.h"
 #include "storage/key_mirror.h"
@@ -230,10 +231,9 @@ absl::Status DiskStorage::write_segments(std::span<const QueuedBatch> batches) {
 void DiskStorage::run_log_writer() {
   pthread_setname_np(pthread_self(), "log-writer");
   const SystemClock clock;
-  const auto get_cpu_time =
-      [core_count = std::max(1U, std::thread::hardware_concurrency())] {
-        return std::clock() * (kSecond / CLOCKS_PER_SEC) / core_count;
-      };
+  const auto get_cpu_time = [core_count = count_usable_cores()] {
+    return std::clock() * (kSecond / CLOCKS_PER_SEC) / core_count;
+  };
   SyncPacer pacer(clock.get_monotonic_time(), get_cpu_time());
   for (absl::Status status; status.ok();) {
     const std::vector<QueuedBatch> batches = take_batches(log_queue_);

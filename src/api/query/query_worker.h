@@ -1,11 +1,11 @@
 #pragma once
 
-#include <sched.h>
 #include <unistd.h>
 
 #include <utility>
 
 #include "api/worker_pool.h"
+#include "base/core_count.h"
 #include "base/system_clock.h"
 #include "query/query_scheduler.h"
 
@@ -47,14 +47,8 @@ class QueryWorker {
   }
 
  private:
-  static int get_core_count() {
-    cpu_set_t cores;
-    return sched_getaffinity(0, sizeof(cores), &cores) == 0 ? CPU_COUNT(&cores)
-                                                            : 1;
-  }
-
   QueryScheduler& scheduler_;
-  const Duration core_count_ = get_core_count();
+  const Duration core_count_ = count_usable_cores();
   WorkerPool pool_;
 };
 
