@@ -8,4 +8,4 @@
 - **Test:** `ModelStoreTest`.
 - **Cost:** an older revision or an edited plant is loaded again sooner; not measured.
 - **Failed:** keeping every queried model for a minute. Each revision is queried while it is current, so twelve edits still took 917 MiB.
-- **Remains:** a query across three or more revisions returns to each for every LP, so it keeps them for a minute beyond the limit.
+- **Fixed since:** [a query across three or more revisions kept them all](queries_keep_every_revision.md).

@@ -10,4 +10,4 @@
 
 **Cost:** with the default budget, a what-if sets at most about 630,000 values instead of 2,000,000.
 
-**Not fixed:** validating the changes still builds their list without a reservation, which is the growth to 235 MiB.
+**Fixed since:** [validating the changes built their list first](changes_are_listed_before_their_limit.md), which was the growth to 235 MiB.

@@ -7,5 +7,5 @@
 - **Rejected.** Refusing a run whose objects and values together exceed the memory for runs: the reference plant would get 404,000 values, fewer than it had with one thread.
 - **Result.** 16 and 24 such changes finish, with a peak of 435 and 497 MiB for the whole node, against 379 MiB for one change.
 - **Cost.** Fewer such runs share a node.
-- **Remains.** A run that reserves all the memory for runs can exceed it by the memory of its objects. The values of a suspended run, like its objects, do not count against the run that suspends it.
+- **Remains.** A run that reserves all the memory for runs can exceed it [by a third](changes_are_listed_before_their_limit.md). The values of a suspended run, like its objects, do not count against the run that suspends it.
 - **Tests.** `test_runs_whose_changes_fit_only_one_at_a_time_stay_within_the_budget`, `ScenarioSchedulingTest.RunsWithManyChangeValuesDoNotShareANode`, `NodePoolTest.ReservesTheValuesOfEachRunsChanges` and `RunWithTheMostValuesSharesItsNodeOnlyWithTheForecast`.

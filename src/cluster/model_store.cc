@@ -7,12 +7,13 @@ namespace twinwarp {
 namespace {
 
 // A model that nothing uses stays at least and at most this long.
-constexpr Duration kMinIdleDuration = 5 * kSecond;
+constexpr Duration kMinIdleDuration = 50 * kMillisecond;
 constexpr Duration kMaxIdleDuration = 5 * kMinute;
 // Measured on the reference plant.
 constexpr std::size_t kModelBytesPerObject = 1024;
-// Queries keep unused models beyond the idle limit up to this size.
-constexpr std::size_t kMaxQueriedBytes = 800'000 * kModelBytesPerObject;
+// The last used model outlasts the idle limit by this, since the results of a
+// what-if are polled. So does a revision that a switch may need.
+constexpr Duration kReuseDuration = 5 * kSecond;
 
 }  // namespace
 
@@ -59,6 +60,8 @@ void ModelStore::start_load(RevisionId id, RevisionId stored_id,
   if (SharedModel model = find_model(id)) return done(std::move(model));
   waiters_[id].push_back(std::move(done));
   if (waiters_[id].size() > 1) return;
+  // An expired model would otherwise be freed only after this load.
+  tick();
   ModelSource source = create_model_source(genesis_, stored_id);
   if (!delta.empty()) source.deltas.push_back(delta);
   const auto loaded = std::make_shared<absl::StatusOr<PartitionedModel>>();
@@ -75,10 +78,6 @@ void ModelStore::start_load(RevisionId id, RevisionId stored_id,
       });
 }
 
-ModelStore::Lease ModelStore::retain_queried_model(RevisionId id) {
-  return entries_.at(id).lease;
-}
-
 void ModelStore::run_in_background(std::function<void()> work,
                                    std::function<void()> done) {
   if (loader_.run_in_background) {
@@ -92,9 +91,11 @@ void ModelStore::run_in_background(std::function<void()> work,
 }
 
 void ModelStore::retain_models_from(Time time) {
+  retained_ids_.clear();
   for (VersionIndex version = find_version(genesis_, time);
        version < get_newest_version(genesis_); ++version) {
-    find_model(get_switch(genesis_, version).revision_id());
+    find_model(retained_ids_.emplace_back(
+        get_switch(genesis_, version).revision_id()));
   }
 }
 
@@ -104,28 +105,39 @@ void ModelStore::tick() {
   std::size_t idle_bytes = 0;
   // The last unused revision may be one side of a switch in progress.
   Time last_revision_use_time = kMinTime;
+  Time last_use_time = kMinTime;
   for (auto& [id, entry] : entries_) {
     if (entry.model.use_count() > 1) {
       entry.use_time = now;
       continue;
     }
     idle_bytes += entry.model->object_lps.size() * kModelBytesPerObject;
+    last_use_time = std::max(last_use_time, entry.use_time);
     if (id == 0 || find_revision(genesis_, id) != nullptr)
       last_revision_use_time = std::max(last_revision_use_time, entry.use_time);
   }
-  const auto is_expired = [&](const Entry& entry) {
-    const bool is_excess =
-        idle_bytes > kMaxQueriedBytes ||
-        (idle_bytes > idle_limit_bytes_ && entry.lease.use_count() == 1 &&
-         entry.use_time != last_revision_use_time);
-    return now - entry.use_time >=
-           (is_excess ? kMinIdleDuration : kMaxIdleDuration);
+  const auto is_needed_for_switch = [&](RevisionId id) {
+    return std::ranges::count(retained_ids_, id) > 0 ||
+           (find_revision(genesis_, id) != nullptr &&
+            find_revision_switch(genesis_, id) == nullptr);
+  };
+  const auto is_expired = [&](RevisionId id, const Entry& entry) {
+    const Duration idle_duration = now - entry.use_time;
+    if (idle_bytes <= idle_limit_bytes_ ||
+        entry.use_time == last_revision_use_time) {
+      return idle_duration >= kMaxIdleDuration;
+    }
+    return idle_duration >=
+           (entry.use_time == last_use_time || is_needed_for_switch(id)
+                ? kReuseDuration
+                : kMinIdleDuration);
   };
   const auto oldest =
       std::ranges::min_element(entries_, {}, [&](const auto& entry) {
-        return std::pair(!is_expired(entry.second), entry.second.use_time);
+        return std::pair(!is_expired(entry.first, entry.second),
+                         entry.second.use_time);
       });
-  if (!is_expired(oldest->second)) return;
+  if (!is_expired(oldest->first, oldest->second)) return;
   run_in_background(
       [model = std::move(entries_.extract(oldest).mapped().model)]() mutable {
         model.reset();

@@ -51,9 +51,6 @@ class ModelStore {
   // The same for a revision that the genesis need not have yet, and that a
   // switch may choose.
   void load_revision(const pb::Revision& revision, Callback<SharedModel> done);
-  // Keeps a loaded model beyond the idle limit until the result is destroyed.
-  using Lease = std::shared_ptr<const void>;
-  Lease retain_queried_model(RevisionId id);
 
   void run_in_background(std::function<void()> work,
                          std::function<void()> done);
@@ -68,7 +65,6 @@ class ModelStore {
   struct Entry {
     SharedModel model;
     Time use_time = 0;
-    Lease lease = std::make_shared<char>();
   };
 
   // Loads the revision `stored_id`, edited by `delta`, as `id`.
@@ -85,6 +81,8 @@ class ModelStore {
   SharedModel newest_;
   PartitionedModel newest_copy_;
   std::map<RevisionId, Entry> entries_;
+  // Of the last retain_models_from.
+  std::vector<RevisionId> retained_ids_;
   std::map<RevisionId, std::vector<Callback<SharedModel>>> waiters_;
 };
 

@@ -54,21 +54,15 @@ TEST_F(ModelStoreTest, KeepsTheLatestUnusedModelsThatFitAndAtLeastOne) {
   }
 }
 
-TEST_F(ModelStoreTest, AQueryAcrossRevisionsLoadsEachOnce) {
+TEST_F(ModelStoreTest, AQueryAcrossRevisionsLeavesOnlyTheLastInMemory) {
   store.set_idle_limit(0);
-  std::vector<ModelStore::Lease> leases;
-  for (int round = 0; round < 2; ++round) {
-    for (RevisionId id = 1; id <= kRevisionCount; ++id) {
-      store.load_model(id, [&, id](const auto&) {
-        leases.push_back(store.retain_queried_model(id));
-      });
-      EXPECT_EQ(tasks.has_tasks(), round == 0);
-      run_for(3 * kSecond);
-    }
+  for (RevisionId id = 1; id < kRevisionCount; ++id) {
+    genesis.add_switches()->set_revision_id(id);
+    store.get_model(id);
+    run_for(100 * kMillisecond);
+    // Revision 0 is the newest model of the store.
+    EXPECT_EQ(store.find_model(id - 1) != nullptr, id == 1) << "id=" << id;
   }
-  leases.clear();
-  run_for(kSecond);
-  EXPECT_EQ(store.find_model(1), nullptr);
 }
 
 TEST_F(ModelStoreTest, ASwitchFindsTheModelOfAnAnnouncedRevision) {

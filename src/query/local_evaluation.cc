@@ -39,19 +39,10 @@ void LocalEvaluation::start_next_item() {
   const RevisionId revision_id =
       get_switch(node.genesis, node.get_layout().get_version(item_.id))
           .revision_id();
-  // The query returns to each revision for every LP, and the ModelStore keeps
-  // only two by itself.
-  const bool has_many_revisions =
-      find_version(node.genesis, header_.to()) >
-      find_version(node.genesis, header_.from()) + 1;
   node.models.load_model(
       revision_id,
-      lifetime_.guard_callback([=, this](absl::StatusOr<SharedModel> model) {
+      lifetime_.guard_callback([this](absl::StatusOr<SharedModel> model) {
         if (!model.ok()) return finish_item(model.status());
-        if (has_many_revisions) {
-          model_leases_[revision_id] =
-              context_.node.models.retain_queried_model(revision_id);
-        }
         item_.is_loading = false;
         model_ = *std::move(model);
         post_step();

@@ -72,7 +72,6 @@ class LocalEvaluation {
   bool has_item_ = false;
   Item item_;
   SharedModel model_;
-  std::map<RevisionId, ModelStore::Lease> model_leases_;
   Lifetime lifetime_;
 };
 

@@ -46,8 +46,7 @@ QueryRun::QueryRun(QueryContext& context, HistoryQuery query,
   header_.set_from(query_.from);
   header_.set_to(query_.to);
   header_.set_is_point_query(query_.is_point_query);
-  header_.set_is_sheddable(!query_.is_point_query && query_.client &&
-                           !query_.client->is_admitted);
+  header_.set_is_sheddable(is_sheddable_);
 }
 
 void QueryRun::start_query() {
@@ -65,13 +64,19 @@ void QueryRun::add_segment_items() {
   const SegmentLayout layout = context_.node.get_layout();
   const std::size_t lp_count =
       query_.lps.empty() ? context_.node.model.lp_count : query_.lps.size();
+  // The segments of one LP are in the order of their versions anyway.
+  const bool needs_rounds =
+      lp_count > 1 &&
+      context_.functions.at(query_.function).definition.needs_model &&
+      find_version(context_.node.genesis, query_.from) <
+          header_.newest_version();
   for (LpIndex index = 0; index < lp_count; ++index) {
     const LpIndex lp = query_.lps.empty() ? index : query_.lps[index];
     const SegmentId last = layout.find_segment(lp, query_.to);
     for (SegmentId id =
              layout.find_segment(lp, std::min(query_.from + 1, query_.to));
          id <= last; ++id.index) {
-      items_.push_back({id});
+      items_.push_back({id, needs_rounds ? layout.get_version(id) : 0});
     }
   }
 }
@@ -100,10 +105,20 @@ void QueryRun::check_deadline_and_client() {
   if (cursor_) read_page();
 }
 
+VersionIndex QueryRun::find_unresolved_version() const {
+  VersionIndex version = header_.newest_version();
+  for (const Item& item : items_) {
+    if (!item.is_resolved) version = std::min(version, item.version);
+  }
+  return version;
+}
+
 void QueryRun::start_attempt() {
+  version_ = find_unresolved_version();
   std::map<NodeIndex, pb::QueryAssignment> by_node;
   for (std::uint32_t position = 0; position < items_.size(); ++position) {
-    if (items_[position].is_resolved) continue;
+    if (items_[position].is_resolved || items_[position].version != version_)
+      continue;
     pb::QueryAssignment& assignment = by_node[select_node(position)];
     assignment.add_positions(position);
     assignment.add_lps(items_[position].id.lp);
@@ -148,7 +163,7 @@ void QueryRun::read_page() {
   }
   for (const pb::QueryPage::Failure& failure : page.failures()) {
     record_failure(failure);
-    if (failure.is_overload() && is_sheddable()) {
+    if (failure.is_overload() && header_.is_sheddable()) {
       return finish_query(last_error_);
     }
   }
@@ -159,8 +174,14 @@ void QueryRun::read_page() {
     return finish_query(take_result());
   }
   if (!page.is_last()) return;
-  TWINWARP_CHECK(!last_error_.ok());
   cursor_.reset();
+  if (find_unresolved_version() > version_) {
+    header_.set_is_sheddable(false);
+    retries_ = RetrySchedule(kQueryRetryPolicy);
+    return context_.node.tasks.schedule_timer(
+        0, lifetime_.guard_callback([this] { start_attempt(); }));
+  }
+  TWINWARP_CHECK(!last_error_.ok());
   retries_.set_deadline(progress_time_ + kRequestTimeout);
   const std::optional<Duration> delay = retries_.take_next_delay(now);
   if (!delay || retries_.get_failure_count() > kMaxQueryAttemptCount) {

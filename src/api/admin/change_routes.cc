@@ -10,8 +10,10 @@
 #include "api/access/area_limit.h"
 #include "api/admin/sustainability.h"
 #include "api/routes.h"
+#include "flow/overload_error.h"
 #include "http/request_parsing.h"
 #include "plant/changes/changes.h"
+#include "scenario/change_memory.h"
 
 namespace twinwarp {
 namespace {
@@ -31,6 +33,8 @@ struct LiveChange {
   bool is_idempotent = false;
   // Set during the check.
   PendingChanges::Announcement announcement;
+  // For the readings and their copies.
+  Quota::Reservation reservation;
 };
 
 using RecentChanges = std::shared_ptr<PendingChanges>;
@@ -94,7 +98,7 @@ void submit_changes_at(ApiContext& context, const RecentChanges& recent,
   if (change.announcement) change.announcement->clear();
   context.admission.submit_request(
       std::move(changes),
-      [time, is_idempotent = change.is_idempotent,
+      [time, is_idempotent = change.is_idempotent, held = change.reservation,
        responder =
            change.is_idempotent ? responder : add_retry_time(responder, time)](
           const absl::StatusOr<IngestOutcome>& outcome) {
@@ -165,7 +169,8 @@ void submit_if_sustainable(ApiContext& context, const RecentChanges& recent,
 void convert_live_change(ApiContext& context, const RecentChanges& recent,
                          std::optional<Time> time, Time expected_time,
                          const json& changes, const Responder& responder,
-                         const SharedPlantVersion& version) {
+                         const SharedPlantVersion& version,
+                         const Quota::Reservation& reservation) {
   context.workers.run_task(
       [plant = version->share_definition(), time,
        changes]() -> absl::StatusOr<LiveChange> {
@@ -176,17 +181,31 @@ void convert_live_change(ApiContext& context, const RecentChanges& recent,
                                    plant::Mode::kLive));
         return change;
       },
-      responder.on_result<LiveChange>(
-          [&context, recent, expected_time, responder](LiveChange change) {
-            change.announcement =
-                recent->announce_changes(change.readings, expected_time);
-            if (!change.announcement->empty())
-              return submit_if_sustainable(context, recent, change, responder);
-            submit_changes(context, recent, std::move(change), responder);
-          }));
+      responder.on_result<LiveChange>([=, &context](LiveChange change) {
+        change.reservation = reservation;
+        change.announcement =
+            recent->announce_changes(change.readings, expected_time);
+        if (!change.announcement->empty())
+          return submit_if_sustainable(context, recent, change, responder);
+        submit_changes(context, recent, std::move(change), responder);
+      }));
+}
+
+absl::StatusOr<Quota::Reservation> reserve_change_memory(
+    Quota& quota, std::size_t value_count) {
+  // The stop of a few objects does not wait for a large request.
+  constexpr std::size_t kMaxUnreservedValueCount = 256;
+  if (value_count <= kMaxUnreservedValueCount) return nullptr;
+  TWINWARP_RETURN_IF_ERROR(
+      check_change_value_count(value_count, quota.get_limit()));
+  if (auto reservation =
+          quota.reserve_amount(value_count * kBytesPerChangeValue))
+    return reservation;
+  return create_overload_error("this node is applying other large changes");
 }
 
 absl::Status post_changes(ApiContext& context, const RecentChanges& recent,
+                          const std::shared_ptr<Quota>& quota,
                           HttpRequest& request, const Responder& responder) {
   TWINWARP_ASSIGN_OR_RETURN(json body, parse_json_object(request.body));
   TWINWARP_RETURN_IF_ERROR(check_known_fields(body, {"time", "changes"}));
@@ -194,11 +213,23 @@ absl::Status post_changes(ApiContext& context, const RecentChanges& recent,
                             parse_change_time(context.service, body));
   TWINWARP_ASSIGN_OR_RETURN(const Time now, context.service.get_cluster_time());
   const Time expected_time = time.value_or(now + kDefaultChangeDelay);
-  load_plant_version(
-      context, expected_time,
-      responder.on_result<SharedPlantVersion>(std::bind_front(
-          convert_live_change, std::ref(context), recent, time, expected_time,
-          std::move(body["changes"]), responder)));
+  const auto changes = std::make_shared<const json>(std::move(body["changes"]));
+  const auto count_values = [=, &context](const SharedPlantVersion& version) {
+    context.workers.run_task(
+        [=] {
+          return plant::count_change_values(version->get_definition(), *changes,
+                                            plant::Mode::kLive);
+        },
+        [=, &context](std::size_t value_count) {
+          const auto reservation = reserve_change_memory(*quota, value_count);
+          if (!reservation.ok())
+            return responder.send_error(reservation.status());
+          convert_live_change(context, recent, time, expected_time, *changes,
+                              responder, version, *reservation);
+        });
+  };
+  load_plant_version(context, expected_time,
+                     responder.on_result<SharedPlantVersion>(count_values));
   return absl::OkStatus();
 }
 
@@ -253,7 +284,10 @@ void add_change_routes(ApiContext& context) {
       {.method = "POST",
        .pattern = "/v1/changes",
        .role = Role::kAdmin,
-       .handler = std::bind_front(post_changes, std::ref(context), recent)});
+       .handler = std::bind_front(
+           post_changes, std::ref(context), recent,
+           std::make_shared<Quota>(get_change_memory_bytes(
+               context.service.get_memory_account().get_budget_bytes())))});
 }
 
 }  // namespace twinwarp

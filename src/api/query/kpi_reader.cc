@@ -38,9 +38,11 @@ void KpiReader::query_samples() {
       std::min(samples_.size(),
                added_count_ == 0 ? 1 : added_count_ + kMaxPendingSampleCount);
   while (queried_count_ < end) {
+    query_.reads_migrated_state = samples_[queried_count_].kind ==
+                                  KpiAccumulator::SampleKind::kAfterSwitch;
+    // The pending samples so need only one revision's model.
+    if (query_.reads_migrated_state && queried_count_ > added_count_) return;
     const std::size_t index = queried_count_++;
-    query_.reads_migrated_state =
-        samples_[index].kind == KpiAccumulator::SampleKind::kAfterSwitch;
     query_plant(
         context_, responder_.get_client(), {.time = samples_[index].time},
         query_,

@@ -11,8 +11,10 @@
 #include "api/scenario/threshold_json.h"
 #include "http/request_parsing.h"
 #include "model/revision/plant_edit.h"
+#include "plant/changes/changes.h"
 #include "plant/definition/event_rate.h"
 #include "plant/definition/names.h"
+#include "scenario/change_memory.h"
 #include "scenario/extension.h"
 #include "scenario/request.h"
 #include "scenario/study.h"
@@ -292,9 +294,21 @@ absl::StatusOr<pb::ScenarioRequest> parse_scenario_request(
       parse_plant_file(plant, source, live, body.plant_file, request));
   const plant::PlantDefinition& simulated =
       edit.definition ? *edit.definition : plant;
-  const plant::Schedule schedule = resolve_main_schedule(
-      plant, overrides, simulated, object.value("changes", json()));
+  // The steps below list the values, so their number is checked first.
+  const json changes = object.value("changes", json());
+  const std::size_t value_count =
+      plant::count_change_values(simulated, changes);
+  TWINWARP_RETURN_IF_ERROR(
+      check_change_value_count(value_count, body.change_memory_bytes));
+  const plant::Schedule schedule =
+      resolve_main_schedule(plant, overrides, simulated, changes);
   TWINWARP_RETURN_IF_ERROR(parse_question(schedule, fields, request));
+  for (const pb::ScenarioAlternative& alternative : request.alternatives()) {
+    TWINWARP_RETURN_IF_ERROR(check_change_value_count(
+        value_count + plant::count_change_values(
+                          simulated, json::parse(alternative.changes())),
+        body.change_memory_bytes));
+  }
   TWINWARP_RETURN_IF_ERROR(parse_study(simulated, fields, request));
   if (const auto shift = fields.parse_string("shift"))
     extend_shift_window(plant, overrides, simulated, *shift, request);

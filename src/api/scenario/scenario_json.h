@@ -33,6 +33,8 @@ struct ScenarioBody {
   // Whether it has "window" or "shift", or may get the default extension.
   bool needs_schedule = false;
   SubmissionId submission;
+  // Limits the single values of its changes.
+  std::size_t change_memory_bytes = SIZE_MAX;
 };
 
 // Fails with kResourceExhausted if the request is too large.

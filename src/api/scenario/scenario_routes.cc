@@ -20,6 +20,7 @@
 #include "plant/definition/names.h"
 #include "plant/kpi/state_json.h"
 #include "plant/kpi/undetermined.h"
+#include "scenario/change_memory.h"
 #include "scenario/request.h"
 
 namespace twinwarp {
@@ -266,6 +267,8 @@ void submit_scenario_body(const ScenarioApi& api, const Responder& responder,
         }
         if (!parts.ok()) return responder.send_error(parts.status());
         parts->submission = submission;
+        parts->change_memory_bytes = get_change_memory_bytes(
+            api.context.service.get_memory_account().get_budget_bytes());
         const auto pending =
             std::make_shared<std::pair<ScenarioBody, Quota::Reservation>>(
                 *std::move(parts), reservation);

@@ -367,6 +367,22 @@ absl::StatusOr<std::vector<Reading>> convert_changes(
   return readings;
 }
 
+std::size_t count_change_values(const PlantDefinition& definition,
+                                const Json& changes, Mode mode) {
+  if (!changes.is_array()) return 0;
+  std::size_t count = 0;
+  std::vector<Reading> readings;
+  for (Json change : changes) {
+    if (!change.is_object() || count > kMaxReadingCount) break;
+    change.erase("at");
+    readings.clear();
+    // convert_changes reports the error.
+    convert_change(definition, change, 0, mode, readings).IgnoreError();
+    count += readings.size();
+  }
+  return count;
+}
+
 std::vector<Reading> create_fork_readings(const PlantDefinition& definition,
                                           const Snapshot& snapshot,
                                           bool uses_estimates) {

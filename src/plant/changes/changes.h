@@ -24,6 +24,12 @@ absl::StatusOr<std::vector<Reading>> convert_changes(
     Time fork_time, std::vector<std::uint32_t>* indexes = nullptr,
     Mode mode = Mode::kForecast);
 
+// Returns the size of the result of convert_changes, or part of it if that
+// fails, with the memory of one change. Ignores each change's "at".
+std::size_t count_change_values(const PlantDefinition& definition,
+                                const nlohmann::json& changes,
+                                Mode mode = Mode::kForecast);
+
 // Returns the readings, at snapshot.time + 1 ns, that every Mode::kForecast run
 // from a live `snapshot` needs, a baseline too: they sample the next failures
 // and the end of current faults, and set the thresholds of the plant file.

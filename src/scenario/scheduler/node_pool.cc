@@ -7,18 +7,13 @@
 #include <utility>
 
 #include "scenario/arithmetic.h"
+#include "scenario/change_memory.h"
 #include "scenario/context.h"
 #include "scenario/request.h"
 #include "scenario/run/time_warp_run.h"
 #include "scenario/run/worker_grid.h"
 
 namespace twinwarp {
-namespace {
-
-// Each value is a reading in two lists and an event in the queue.
-constexpr std::size_t kRunBytesPerChangeValue = 320;
-
-}  // namespace
 
 std::size_t RunSizing::estimate_worker_bytes(
     std::size_t worker_count, std::size_t change_value_count) const {
@@ -26,7 +21,7 @@ std::size_t RunSizing::estimate_worker_bytes(
       object_count * kRunBytesPerObject / worker_count +
       (worker_count > 1 ? speculation_budget_bytes : 0);
   return std::clamp(memory_budget_bytes, plant_bytes,
-                    plant_bytes + change_value_count * kRunBytesPerChangeValue);
+                    plant_bytes + change_value_count * kBytesPerChangeValue);
 }
 
 NodePool::NodePool(const RunSizing& sizing, const RunCostModel& costs,
@@ -84,20 +79,24 @@ void NodePool::penalize_busier_nodes(const NodePool& other, double factor) {
 
 absl::StatusOr<WorkerRange> NodePool::get_worker_range(
     const pb::ScenarioRequest& request) const {
-  const std::size_t max_value_count =
-      sizing_.memory_budget_bytes / kRunBytesPerChangeValue;
-  if (request.change_value_count() > max_value_count) {
-    return absl::ResourceExhaustedError(fmt::format(
-        "the changes set {} single values, and the memory budget allows {}; "
-        "select fewer objects or raise the budget",
-        request.change_value_count(), max_value_count));
-  }
+  TWINWARP_RETURN_IF_ERROR(check_change_value_count(
+      request.change_value_count(), sizing_.memory_budget_bytes));
   std::size_t limit =
       std::clamp<std::size_t>(max_group_node_count_, 1, sizing_.lp_count);
+  // The values may also take the share of the checkpoints, like a run that has
+  // outgrown its reservation.
+  const auto get_value_memory_bytes = [this](std::size_t worker_count) {
+    const std::size_t bytes = sizing_.memory_budget_bytes / 3 * 4;
+    return bytes - std::min(bytes, sizing_.estimate_worker_bytes(worker_count));
+  };
+  const auto fits_budget = [&](std::size_t worker_count) {
+    return sizing_.estimate_worker_bytes(worker_count) <=
+               sizing_.memory_budget_bytes &&
+           request.change_value_count() * kBytesPerChangeValue <=
+               get_value_memory_bytes(worker_count);
+  };
   // Only Time Warp needs memory for speculation.
-  const bool fits_only_one_node =
-      sizing_.estimate_worker_bytes(limit) > sizing_.memory_budget_bytes &&
-      sizing_.estimate_worker_bytes(1) <= sizing_.memory_budget_bytes;
+  const bool fits_only_one_node = !fits_budget(limit) && fits_budget(1);
   if (request.engine() == pb::ScenarioRequest::SEQUENTIAL ||
       (request.engine() == pb::ScenarioRequest::AUTOMATIC &&
        fits_only_one_node)) {
@@ -113,13 +112,16 @@ absl::StatusOr<WorkerRange> NodePool::get_worker_range(
         limit, sizing_.estimate_worker_bytes(limit) >> 20,
         sizing_.memory_budget_bytes >> 20));
   }
+  TWINWARP_RETURN_IF_ERROR(check_change_value_count(
+      request.change_value_count(), get_value_memory_bytes(limit)));
   if (request.worker_count() != 0) return WorkerRange{limit, limit};
 
   const bool is_time_warp = request.engine() == pb::ScenarioRequest::TIME_WARP;
   std::size_t minimum = std::min<std::size_t>(is_time_warp ? 2 : 1, limit);
   // Half of the budget remains for a second run.
-  while (minimum < limit && sizing_.estimate_worker_bytes(minimum) >
-                                sizing_.memory_budget_bytes / 2) {
+  while (minimum < limit && (sizing_.estimate_worker_bytes(minimum) >
+                                 sizing_.memory_budget_bytes / 2 ||
+                             !fits_budget(minimum))) {
     ++minimum;
   }
   NodePool idle_pool = *this;

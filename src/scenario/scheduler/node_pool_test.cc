@@ -295,7 +295,7 @@ TEST_F(NodePoolTest, ReservesTheValuesOfEachRunsChanges) {
 
 TEST_F(NodePoolTest, RunWithTheMostValuesSharesItsNodeOnlyWithTheForecast) {
   constexpr std::size_t kValueCount = 629'145;
-  NodePool pool = create_pool(1, 60'000);
+  NodePool pool = create_pool(1, 54'000);
   pb::ScenarioRequest request;
   request.set_change_value_count(kValueCount + 1);
   EXPECT_FALSE(pool.get_worker_range(request).ok());
@@ -308,6 +308,16 @@ TEST_F(NodePoolTest, RunWithTheMostValuesSharesItsNodeOnlyWithTheForecast) {
   pool.extend_memory_budget(std::size_t{64} << 20);
 
   EXPECT_THAT(pool.allocate_nodes({}, 1, Sharing::kAlways), SizeIs(1));
+}
+
+TEST_F(NodePoolTest, ObjectsAndValuesTogetherFitHalfOfTheNodesBudget) {
+  pb::ScenarioRequest request;
+  request.set_change_value_count(500'000);
+
+  EXPECT_TRUE(absl::IsResourceExhausted(
+      create_pool(1, 150'000).get_worker_range(request).status()));
+  EXPECT_GT(create_pool(8, 150'000).get_worker_range(request).value().minimum,
+            1);
 }
 
 TEST(NodeSpeedsTest, SlowdownIsMeasuredAndDecays) {

@@ -2,28 +2,66 @@
 
 import contextlib
 import http.client
+import os
 from urllib.parse import urlsplit
 
 import pytest
 
 from end_to_end.known_issues.conftest import start_api
 from end_to_end.known_issues.plants import (
+    commit_request,
     create_line,
     create_parallel_lines,
     create_plant,
     create_station,
     get_start_time,
 )
-from end_to_end.known_issues.test_known_memory_issues import (
-    BUDGET_OPTION,
-    check_memory_growth,
-)
-from local_cluster import wait_until
+from local_cluster import read_peak_memory_mib, wait_until
 from support.api_contract import LINE_PLANT, MILLISECOND, SECOND, check_error
 from support.what_if_support import run_scenario
 
 __all__ = ["start_api"]
 pytestmark = pytest.mark.idle_cores
+
+BUDGET_MIB = 64
+BUDGET_OPTION = f"--memory-budget={BUDGET_MIB}MiB"
+
+
+@contextlib.contextmanager
+def check_memory_growth(api):
+    process_id = api.cluster.nodes[0]["process_group"]
+    initial_mib = read_peak_memory_mib(process_id)
+    yield
+    growth_mib = read_peak_memory_mib(process_id) - initial_mib
+    # A sanitizer's own memory exceeds any budget.
+    if "TWINWARP_IS_SANITIZED" not in os.environ:
+        assert growth_mib <= BUDGET_MIB
+
+
+@pytest.mark.parametrize("path", ["/v1/kpis", "/v1/losses"])
+def test_query_across_edits_stays_within_the_budget(start_api, path):
+    plant = create_parallel_lines(5000)
+    for index, entry in enumerate(plant["objects"]):
+        entry["lp"] = index // 3 % 4
+    api = start_api(plant, BUDGET_OPTION, "--lateness=0s")
+    for index in range(20):
+        plant["sensors"].append({"name": f"a{index}", "kind": "analog", "object": "s0"})
+        commit_request(api, "/v1/plant", plant)
+    api.cluster.stop()
+    api.cluster.start()
+    with check_memory_growth(api):
+        api.cluster.get_json(path)
+
+
+@pytest.mark.parametrize(
+    "path, fields", [("/v1/scenarios", {"horizon": "1m"}), ("/v1/changes", {})]
+)
+def test_too_many_change_values_are_refused_at_once(start_api, path, fields):
+    api = start_api(create_parallel_lines(2000), BUDGET_OPTION)
+    request = {"changes": [{"type": "station", "stop_for": "1s"}] * 950, **fields}
+    with check_memory_growth(api):
+        response = api.send_request("POST", path, request)
+    check_error(response, 429, "limit_exceeded", "1900000 single values")
 
 
 def test_what_if_with_many_wide_changes_stays_within_the_budget(start_api):
