@@ -19,7 +19,7 @@ The fixes of version 6 added further cases, which their authors read from the co
 | `feed` misses a resend or correction whose response is lost, if it is sealed and the primary restarts before the retry | [feed_misses_resends_of_late_readings](bugs/feed_misses_resends_of_late_readings.md) |
 | An edit within 64 jobs of the upgrade to version 6 keeps a line's outdated cycle factor | [estimates_outlive_their_origin](bugs/estimates_outlive_their_origin.md) |
 | Repeated overloads can exceed `memory_budget`, since queries, repairs, backups and the log hold a whole compressed segment or tail | [overload_exceeds_memory](bugs/overload_exceeds_memory.md) |
-| The lag can grow with orders that a change's check has missed, with a query step that decodes a large checkpoint, or with unceasing changes of the settings | [faster_line_with_large_plan](bugs/faster_line_with_large_plan.md), [large_states_block_protocol_thread](bugs/large_states_block_protocol_thread.md), [repeated_settings_stall_commit](bugs/repeated_settings_stall_commit.md) |
+| The lag can grow with orders that a change's check has missed, or with a query step that decodes a large checkpoint | [faster_line_with_large_plan](bugs/faster_line_with_large_plan.md), [large_states_block_protocol_thread](bugs/large_states_block_protocol_thread.md) |
 | An epoch with another cause during a drain may wait for the copy of a tail | [move_replaces_quorum_of_log](bugs/move_replaces_quorum_of_log.md) |
 
 The remaining cases of orders and sparse sensors belong to the known issues on those topics,

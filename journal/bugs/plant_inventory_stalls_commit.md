@@ -26,3 +26,4 @@ At 300,000 readings/s without an inventory, the p99 was 1.12 to 1.14 s before an
 
 **What remains.** The work is still about 7 s of CPU time. With readings, one run in three exceeded 2 s. On four cores that other programs also used, at a load average of 74, four runs reached 2.3 to 5.9 s, three of them with new epochs.
 The reserve and the heap alone did not help there, because of the third cause.
+At a load average of 160, 197,210 bodies took the lag to 88 s, since each of 60 epochs began the census again. The lag then returned by itself, and `verify` agreed.
