@@ -45,7 +45,7 @@ an edit of a border. The plant then runs empty, and fails if the output, an area
 
 That is 817 and 285 of 1,080 plants. 21 that had passed now fail: 20 by two to four bodies, and one, with an inventory during an outage of the source's reader, by 35 jobs of an area.
 
-[Steps 5 and 6](bugs/inventory_leaves_area_jobs_wrong.md) took that to 126, most of which are a first inventory of generated parts. With an inventory at the start, it is 34.
+[Steps 5 and 6](bugs/inventory_leaves_area_jobs_wrong.md) took that to 128, most of which are a first inventory of generated parts. With an inventory at the start, it is 36.
 
 ## Left
 

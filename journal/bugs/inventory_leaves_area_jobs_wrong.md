@@ -14,9 +14,9 @@
 | An inspection's counter never settled after an outage, since its readings take another path | It settles | 70 |
 | A counter adopted "initial" parts after its whole section was listed. A loop's counter overrode readers. | Neither does | 36 |
 
-- **Result.** The third fix was [wrong for a first inventory](first_inventory_changes_jobs.md), and no longer applies to it. So 126 plants fail, or 34 if those without other IDs get an inventory at the start.
-  None fails that passed before. With 240 seeds instead of 60, 1,114 of 4,320 failed before and 509 now; two of those are new, by two jobs each.
-- **On 2,000 fresh plants** of all four origins of IDs, sampled each minute, no ID was in two places. The output differed from the truth in 231, by over one job in 127, of which 105 had a first inventory of generated parts.
+- **Result.** The third fix was [wrong for a first inventory](first_inventory_changes_jobs.md), and no longer applies to it. So 128 plants fail, or 36 if those without other IDs get an inventory at the start.
+  None fails that passed before. With 240 seeds instead of 60, 1,114 of 4,320 failed before and 521 now; four of those are new, by two jobs each.
+- **On 2,000 fresh plants** of all four origins of IDs, sampled each minute, no ID was in two places. The output differed from the truth in 250, by over one job in 137, of which 105 had a first inventory of generated parts.
   In 568, an ID reached the sink twice: the model had shipped it without evidence, and a sighting or an inventory recalled it.
 - **Failed.** Clearing an inspection's pending verdicts and a reader's overtaken bodies changed no result. Writing off every debt in a loop lost jobs in four plants that had passed.
   Letting a loop's counter skip the gains of the other counters there made 150 of 4,320 fail instead of 146.

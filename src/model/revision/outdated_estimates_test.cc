@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "model/revision/edited_plant.h"
+#include "plant/state/message.h"
 
 namespace twinwarp::plant {
 namespace {

@@ -226,12 +226,19 @@ bool collect_gains(Step& step, FlowCorrectionMessage& message) {
                                  .has_baseline = former.has_baseline};
   if (former.is_collected == 0) collect_branch_gains(step, message);
   if (former.has_baseline != 0 && message.is_continuous != 0) {
-    message.marked_count += former.marked_count;
+    std::int64_t gain = 0;
     for (const CensusGainRecord& record :
          extract_records<CensusGainRecord>(step, [&](const auto& other) {
            return other.time >= message.census_time;
          }))
-      message.count += record.count;
+      gain += record.count;
+    // An omitted body stays no job, since it would be a second one if it
+    // returns.
+    const std::int64_t omitted_count =
+        std::clamp<std::int64_t>(-gain, 0, former.identified_count);
+    message.count += gain + omitted_count;
+    message.marked_count +=
+        std::max<std::int64_t>(former.marked_count - omitted_count, 0);
   }
   return former.is_collected == 0 || message.count != 0 ||
          message.marked_count != 0;

@@ -94,6 +94,8 @@ struct ListingRecord {
   Time time = kMinTime;
   // The parts that it has withdrawn, and that an area would not count again.
   std::int64_t marked_count = 0;
+  // The withdrawn parts with a real ID, by which they can return.
+  std::int64_t identified_count = 0;
   // 1 if it has withdrawn a finished part that the counter here has reported.
   std::uint32_t counted_count = 0;
   // Whether a FlowCorrectionMessage has collected its gains since.

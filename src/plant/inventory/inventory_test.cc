@@ -381,8 +381,7 @@ TEST(InventoryTest, RandomSchedulesMatchSequentialEngine) {
   EXPECT_GT(total.rolled_back_count, 1000);
 }
 
-// The file guesses `initial_count` parts, and the counter stays at its
-// baseline.
+// The file guesses `initial_count` parts.
 TEST(InventoryTest, OnlyALaterInventoryCorrectsTheJobsBehindACounter) {
   for (const int initial_count : {0, 3}) {
     TestPlant plant(format_plant_file(
@@ -402,8 +401,13 @@ TEST(InventoryTest, OnlyALaterInventoryCorrectsTheJobsBehindACounter) {
     plant.add_reading(kSecond, "count", 0);
     list_store(kMinute, json::array({"B"}));
     EXPECT_EQ(plant.get_totals().shipped, 0) << initial_count;
+    // B is omitted and returns, and two counted parts leave.
     list_store(2 * kMinute, json::array());
-    EXPECT_EQ(plant.get_totals().shipped, 1) << initial_count;
+    EXPECT_EQ(plant.get_totals().shipped, 0) << initial_count;
+    plant.add_reading(4 * kMinute, "count", 1);
+    plant.add_reading(5 * kMinute, "count", 2);
+    list_store(6 * kMinute, json::array({"B"}));
+    EXPECT_EQ(plant.get_totals().shipped, 2) << initial_count;
   }
 }
 

@@ -340,6 +340,12 @@ void report_corrections(Step& step) {
   ListingRecord listing = {
       .time = step.get_time(),
       .marked_count = count_marked_parts(step, unlisted_ids),
+      .identified_count = std::ranges::count_if(
+          unlisted_ids,
+          [&](const auto& id) {
+            return is_real_id(step.get_plant(),
+                              {.high = id.first, .low = id.second});
+          }),
       .has_baseline = former.has_baseline != 0 || former.is_collected != 0};
   if (step.get_object().has_completion_sensor &&
       state.get_core().part_count > 0 &&
@@ -350,7 +356,8 @@ void report_corrections(Step& step) {
         state.copy_record<GateRecord>(kCompletionGate).get_count_difference() >
         0;
     const bool is_unlisted = unlisted_ids.contains({id.high, id.low});
-    listing.counted_count = is_unlisted && !is_unconfirmed;
+    listing.counted_count =
+        is_unlisted && !is_unconfirmed && listing.identified_count == 0;
     if (claim != nullptr ? claim->is_removal == 0
                          : is_unconfirmed && is_unlisted)
       revoke_completion(step);
