@@ -301,3 +301,8 @@ simulator had read the history. Runs beyond the fault model assume that no readi
 The primary's sealed segment was damaged, and it then rewrote its log. Three other members had the history through the commit point, 0.51 s, in their last batch, which they had received at a commit point of 0.46 s.
 The checker counted a disk that lacks any later batch only through the commit point of its own last one. It now counts it through the commit point at which the first lacking batch was written, since that batch and later ones can revoke nothing earlier.
 With that rule the seed passes all other checks, including the comparison of the whole history.
+
+## Seeds from 330000000
+
+With commit fefc25de, `--seed 330000000 --count 13400` and `--zones --seed 331000000 --count 6700` injected 252,000 faults in 6.4 core-hours. Two seeds failed: the one above, and
+[331005664](bugs/healed_link_is_reported_as_cut.md), whose status kept a warning. Each passes on that commit with its fix. None lost a reading or committed a wrong state.

@@ -39,6 +39,8 @@ class PathResolver {
 
   void resolve_paths() {
     std::erase_if(removals_, [&](auto& part) { return resolve_move(part); });
+    for (const Removal& removal : removals_)
+      ++nodes_[removal.object].removal_count;
     std::erase_if(removals_, [&](auto& part) { return resolve_exit(part); });
     for (auto& [object, node] : nodes_) resolve_entries_at_origins(object);
     for (auto& [object, node] : nodes_) resolve_other_entries(object);
@@ -66,6 +68,8 @@ class PathResolver {
     std::vector<PartId> added_parts;
     // The parts that have left the plant here, minus those that have entered.
     std::int64_t balance = 0;
+    // Of the parts that have left it, and whose exit is still to be resolved.
+    std::int64_t removal_count = 0;
   };
   struct Removal {
     ObjectIndex object = 0;
@@ -147,8 +151,14 @@ class PathResolver {
   }
 
   bool resolve_exit(const Removal& removal) {
+    --nodes_[removal.object].removal_count;
     const Path path = find_path_to_exit(removal.object);
     if (path.empty()) return false;
+    // The parts that were further along the path have left first.
+    std::int64_t exit_count = nodes_[path.back()].balance;
+    for (std::size_t index = 1; index < path.size(); ++index)
+      exit_count -= nodes_[path[index]].removal_count;
+    if (exit_count <= 0) return false;
     follow_path(path, removal.part);
     add_exit(path.back(), removal.part);
     return true;

@@ -167,6 +167,30 @@ TEST(FeedEventTest, ListsTheObjectsThatAPartPassesInZeroTime) {
                                           "departed out"));
 }
 
+TEST(FeedEventTest, RenamedPartDoesNotOvertakeTheOneThatShips) {
+  ObservedPlant plant(R"({"format": 1, "objects": [
+      {"name": "in", "type": "source", "next": ["store"]},
+      {"name": "store", "type": "buffer", "capacity": 5, "next": ["check"]},
+      {"name": "check", "type": "station", "cycle_time": "20s", "next": ["out"]},
+      {"name": "out", "type": "sink"}],
+      "sensors": [{"name": "id", "object": "check", "kind": "body_id"}]})");
+  const std::vector<std::string> ids = {"VIN0", "VIN1", "VIN2", "VIN3"};
+  Time time = kTestStartTime;
+  for (const std::string& id : ids) {
+    time += 5 * kSecond;
+    plant.add_readings({{time, 0, 0, Value::from_string(id)}});
+  }
+  std::vector<std::string> shipped_ids;
+  while (plant.get_snapshot().time < time + 30 * kSecond) {
+    for (const auto& event : plant.run_next_instant(time + 30 * kSecond)) {
+      if (event.type == EventType::kDeparted &&
+          event.number == plant::kNoObject && !event.part.is_generated())
+        shipped_ids.push_back(event.part.format_text());
+    }
+  }
+  EXPECT_EQ(shipped_ids, ids);
+}
+
 TEST(FeedEventTest, ConsumerOfALongBufferHasTheStateAfterEachInstant) {
   ObservedPlant plant(plant::format_plant_file(R"(
       {"name": "in", "type": "source", "interval": "700ms", "next": ["store"]},
