@@ -186,6 +186,7 @@ Cells are the lag's p50, p99 and maximum in ms. Bold is 2 s or more in a phase w
 The lag was 2 s or more for 214 s of H, and for 25 s of I. Only I had a whole audit, which took 353 s and found no violation but that lag; 0.033% of the readings were refused. None of its planners' 75 what-ifs ended.
 
 **What this does not show.** E, with only the first fix, is the one run without 2 s in a healthy phase, and had the best hosts. So these runs do not show that the later changes together gain over it, except at the zone's cut, and none was measured alone.
+The eviction of a zone in one epoch, which F, G and I had, has since been removed.
 G had fewer requests that waited over 1 s for a registration than F: 7,000 against 30,000.
 
 **The steady phase.** In G and I, a neighbor of the two destroyed machines and of the relieved one was overloaded. In G such nodes were members of up to 258 logs instead of 161, and led up to 51 LPs. The `LoadBalancer` acts only from 20,000 readings/s on.

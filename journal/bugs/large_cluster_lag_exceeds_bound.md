@@ -25,7 +25,7 @@ Three [traced runs on 160 machines](../large-run.md#second-series-on-160-machine
 | A share of 33 LPs did not fit on two substitutes, whose limit was 48 | Starved nodes kept one LP, so each wave waited for them | The limit is rounded up | `ANoisyNodeKeepsNoneOfAnUnevenShare` |
 | Each epoch made all moves to quieter nodes, and all returns | One demotion began 54 terms. A false alarm 1 s later began 23. | After a failure, a tenth of the nodes take part in such moves, and a twentieth in returns | `NoisyLargeClusterTest.ADemotionMovesTheLpsOfOnlyAFewOtherNodes` |
 | A backlog saturated most primaries for a moment, which ended all demotions and cleared the stall scores | 76 terms returned LPs to the starved nodes, and 66 moved them away 15 s later | Only clusters below 32 nodes do that | `SaturationReturnsNoLpToADemotedNode` |
-| A zone was first demoted and then evicted | 71 and 99 terms, 0.5 s apart | From 32 nodes on, a zone of which most is silent is evicted at once | `TheCutOfAZoneTakesOneEpoch` |
+| A zone was first demoted and then evicted | 71 and 99 terms, 0.5 s apart | None remains; see below | |
 | A silence of 240 ms started an epoch that cost 400 ms or more, and often the next | Without an epoch, the lag of the first and third runs stayed under 1.4 s. The third had ten epochs in 8 s. | Above 100 nodes, the timeouts grow with the objects of a node: a silence of 450 ms on 160 | `LargeClusterTest.NodesOfALargePlantGetLongerTimeouts` |
 
 **Still open.** On 160 machines the lag [reached 6 s](../large-run.md#second-series-on-160-machines) at the overloaded neighbors of three lost nodes, and 3.7 to 4.5 s at the destruction and at the zone's cut and return.
@@ -34,10 +34,13 @@ A lost node's logs go to its neighbors on the ring, however busy those are. 494 
 **What failed.** Commit 05305fad made no optional moves within 3 s of an activation. A false alarm then left its noisy primary in place, and its recovery of 20 to 40 ms shortened the timeouts that follow the recoveries.
 That run had 66 epochs, against 37 and 41 in the two before it, on other machines. The rule was removed.
 
+From 05305fad on, a cluster of 32 nodes or more evicted a zone at once if most of it was silent for half of `failure_timeout`. The cut then took one epoch, and the lag reached 3.2 to 5.2 s in three runs, against 5.9 s in the run before.
+But an independent model-run test found that a pause of 0.25 s evicted a whole zone, although no silent node may be evicted before 1 s. Waiting for that second would postpone the promised demotion. So that rule was removed too,
+and `NoisyLargeClusterTest.AShortStallOfAZoneEvictsNoNode` guards the promise. **A cut takes two epochs again.** The next step is to postpone the eviction until commit has caught up after the demotion.
+
 **The return of a zone still takes two epochs or more.** We did not split the return of its primaries: that epoch began 146 terms and added 0.8 s, while one with 20 terms adds about 0.5 s. The join before it added 2.3 s, because one node's recovery took 1 s.
 
-**Costs.** A large cluster evicts a zone that is silent for half of `failure_timeout`. A close assumed that an eviction follows a longer silence, so it now waits for the difference when more than two nodes are evicted.
-`NoNodeOfACutZoneAcknowledgesAClosedSource` passes without that wait too. Primaries need more epochs to leave noisy nodes. The slow, the paused and the destroyed nodes of `bench/large_job.py` are no longer relays, which makes those phases easier.
+**Costs.** Primaries need more epochs to leave noisy nodes. The slow, the paused and the destroyed nodes of `bench/large_job.py` are no longer relays, which makes those phases easier.
 
 **Changed tests.** `SteadyLagTest` and `TreeTest.AnEvictionChangesOnlyTheTreesAroundTheNode` named relays by index, and now use the new ones. The first also orders its gateways so that the logs of the paused relays still flush before the pause:
 a paused member of a log that is being written added 8 to 14 ms.

@@ -197,12 +197,7 @@ bool Coordinator::may_evicted_node_acknowledge(
   const Time now = context_.get_running_time();
   const std::size_t evicted_count = std::ranges::count(
       configuration_.members(), pb::Member::EVICTED, &pb::Member::state);
-  // A zone may have been evicted after only the silence timeout.
-  const Duration elapsed =
-      now - state_.eviction_time.value_or(now) -
-      (evicted_count > kMaxFaultCount
-           ? context_.get_eviction_timeout() - context_.get_silence_timeout()
-           : 0);
+  const Duration elapsed = now - state_.eviction_time.value_or(now);
   const Duration overlap = std::max<Duration>(
       context_.get_call_timeout() - context_.get_eviction_timeout(), 0);
   return evicted_count > 0 &&

@@ -186,13 +186,6 @@ bool Membership::is_health_check_finished() const {
       return false;
     }
   }
-  // The silences of a zone's nodes begin up to a ping interval apart.
-  if (const Duration timeout = context_.get_silence_timeout();
-      context_.get_running_time() - *check_start_time_ < timeout &&
-      find_silent_zone(context_.get_heartbeat_interval()) &&
-      !find_silent_zone(timeout)) {
-    return false;
-  }
   // After a long suspension, each connection that a peer has abandoned can fail
   // a probe.
   const bool has_resumed = context_.tasks.get_max_input_age() > kLongSuspension;
@@ -207,14 +200,6 @@ std::vector<pb::Member> Membership::finish_health_check(
     bool ignores_quarantine) {
   TWINWARP_CHECK(check_start_time_.has_value());
   const Time now = context_.get_running_time();
-  // Its demotion and its eviction would each restart all terms.
-  if (const auto zone = find_silent_zone(context_.get_silence_timeout())) {
-    for (const NodeIndex suspect :
-         detector_.list_silent_nodes(context_.get_heartbeat_interval())) {
-      if (nodes_.at(suspect).member.zone() == *zone)
-        detector_.mark_failed(suspect);
-    }
-  }
   // The timeouts of a zone's nodes end one after another, and the last ones
   // would cost another epoch.
   if (std::cmp_greater(
@@ -251,10 +236,15 @@ std::vector<pb::Member> Membership::finish_health_check(
                (!node.is_evicted &&
                 detector_.get_probe(index).reply_time >= check_start_time_)) {
       const pb::Member& member = detector_.get_probe(index).member;
-      // A replacement has none of its predecessor's faults.
+      // A replacement has none of its predecessor's faults. But a crash loop
+      // may have an empty disk each time.
       if (node.member.incarnation() != 0 &&
-          member.disk_id() != node.member.disk_id())
-        node = {};
+          member.disk_id() != node.member.disk_id()) {
+        Node replacement;
+        replacement.restart_time = node.restart_time;
+        replacement.eviction = node.eviction;
+        node = replacement;
+      }
       node.member = member;
       node.is_evicted = false;
     }
@@ -619,33 +609,6 @@ std::set<NodeIndex> Membership::list_demoted_suspects() const {
   return detector_.list_silent_nodes(context_.backoff.is_saturated()
                                          ? context_.get_silence_timeout()
                                          : context_.get_heartbeat_interval());
-}
-
-// A small cluster loses less by a second epoch than by a needless eviction. If
-// several zones are silent, the cause is more likely this node.
-std::optional<std::string> Membership::find_silent_zone(
-    Duration duration) const {
-  const std::set<NodeIndex> silent = detector_.list_silent_nodes(duration);
-  if (context_.get_member_count() < kLargeClusterNodeCount ||
-      silent.size() <= kMaxFaultCount) {
-    return std::nullopt;
-  }
-  struct Counts {
-    std::size_t member_count = 0;
-    std::size_t silent_count = 0;
-  };
-  std::map<std::string, Counts> zones;
-  for (const auto& [index, node] : nodes_) {
-    if (node.is_evicted || node.member.zone().empty()) continue;
-    Counts& counts = zones[node.member.zone()];
-    ++counts.member_count;
-    counts.silent_count += silent.count(index);
-  }
-  std::erase_if(zones, [](const auto& zone) {
-    return zone.second.silent_count <=
-           std::max(kMaxFaultCount, zone.second.member_count / 2);
-  });
-  return zones.size() == 1 ? std::optional(zones.begin()->first) : std::nullopt;
 }
 
 void Membership::evict_node(NodeIndex index) {

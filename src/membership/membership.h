@@ -141,9 +141,6 @@ class Membership {
   Duration get_absence_timeout() const;
   // The suspects that get no primary role in an epoch that starts now.
   std::set<NodeIndex> list_demoted_suspects() const;
-  // Returns the only zone of a large cluster of which most members have been
-  // silent for `duration`.
-  std::optional<std::string> find_silent_zone(Duration duration) const;
   void evict_node(NodeIndex index);
   // Returns the member to evict because no route joins it with others.
   std::optional<NodeIndex> find_disconnected_node() const;

@@ -200,28 +200,6 @@ TEST_F(NoisyLargeClusterTest, SaturationReturnsNoLpToADemotedNode) {
   EXPECT_EQ(get_configuration().epoch(), epoch);
 }
 
-TEST_F(NoisyLargeClusterTest, TheCutOfAZoneTakesOneEpoch) {
-  ScriptedCluster& cluster = get_cluster();
-  std::set<std::uint64_t> epochs;
-  cluster.get_network().observe_messages<pb::Directive>(
-      [&](const pb::Directive& directive) {
-        if (directive.has_compressed_recover())
-          epochs.insert(directive.epoch());
-      });
-  std::vector<NodeIndex> zone;
-  std::vector<NodeIndex> others;
-  for (const NodeIndex node : cluster.list_nodes())
-    (node % 3 == 1 ? zone : others).push_back(node);
-
-  for (const NodeIndex node : zone)
-    cluster.get_network().cut_links(node, others);
-  cluster.run_for(2 * kSecond);
-
-  EXPECT_EQ(list_members(0, pb::Member::EVICTED), zone);
-  EXPECT_EQ(epochs.size(), 1);
-  EXPECT_TRUE(wait_for_commit(0));
-}
-
 TEST_F(NoisyLargeClusterTest, NoNodeOfACutZoneAcknowledgesAClosedSource) {
   constexpr NodeIndex kInsideNode = 30;
   constexpr NodeIndex kOutsideNode = 31;
@@ -251,16 +229,14 @@ TEST_F(NoisyLargeClusterTest, NoNodeOfACutZoneAcknowledgesAClosedSource) {
   EXPECT_FALSE(cluster.wait_for_result(send_heartbeat()).ok());
 }
 
-TEST_F(NoisyLargeClusterTest, AShorterStallOfAZoneEvictsNoNode) {
+TEST_F(NoisyLargeClusterTest, AShortStallOfAZoneEvictsNoNode) {
   std::vector<NodeIndex> zone;
   for (NodeIndex node = 1; node < kNodeCount; node += 3) zone.push_back(node);
-  get_cluster().set_suspended(60, true);
-  get_cluster().run_for(100 * kMillisecond);
 
-  suspend_nodes(zone, 100 * kMillisecond);
+  suspend_nodes(zone, 500 * kMillisecond);
 
-  EXPECT_THAT(list_primary_lps(get_configuration(), 60), testing::IsEmpty());
-  EXPECT_THAT(list_members(0, pb::Member::EVICTED), testing::IsEmpty());
+  EXPECT_THAT(list_primary_lps(get_configuration(), 31), testing::IsEmpty());
+  EXPECT_EQ(read_status(0).eviction_count(), 0);
 }
 
 TEST_F(LargeClusterTest, NoGatewayRegistersAgainAfterAGapOfAFailover) {

@@ -163,6 +163,18 @@ TEST_F(MembershipTest, AReplacementIsNotRelieved) {
   EXPECT_THAT(list_members(0, pb::Member::ACTIVE), Contains(6));
 }
 
+TEST_F(MembershipTest, ACrashLoopWithEmptyDisksGetsLongerQuarantines) {
+  ScriptedCluster& cluster = start_cluster({.node_count = 7});
+  for (int count = 0; count < 20; ++count) {
+    cluster.stop_nodes({6});
+    cluster.get_disk(6).image.clear();
+    cluster.run_for(200 * kMillisecond);
+    cluster.start_nodes({6});
+    cluster.run_for(600 * kMillisecond);
+  }
+  EXPECT_LE(read_status(0).eviction_count(), 6);
+}
+
 TEST_F(MembershipTest, AReliefEndsOnTimeUnderAnotherCoordinator) {
   ScriptedCluster& cluster = start_cluster({.node_count = 7});
   cluster.get_disk(6).is_full = true;
