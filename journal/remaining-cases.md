@@ -27,6 +27,8 @@ whose tests show only some of them.
 
 ## Seen once, without a cause
 
+- Twice, an MQTT bridge was not current again within 85 s after a pause of 14 s, and logged nothing; the second time the machine was overloaded. Over 300 repeats did not show it, so it is unknown whether
+  [its new request for the commit point](bugs/expired_source_hides_second_outage.md) causes that.
 - In the simulator, an empty node waited 20 s for a reply with the genesis record.
 - A healthy node was evicted for 7 s at 450,000 readings/s on five machines, with commit 5801e1a.
 - A holding source's readings were refused as late on 129 local nodes, with release 7ffd00f.
