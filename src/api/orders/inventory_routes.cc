@@ -16,6 +16,13 @@ namespace {
 constexpr std::size_t kMaxInventoryBodyBytes = 8 << 20;
 // A row has its label and its object's name, of up to 220 bytes each.
 constexpr std::size_t kMaxInventoryRowBytes = 640;
+// The checks of each query the whole plant, so further ones would only wait.
+constexpr std::size_t kMaxPendingInventoryCount = 16;
+
+struct InventoryQuotas {
+  Quota table_bytes{kMaxPendingTableBytes};
+  Quota requests{kMaxPendingInventoryCount};
+};
 
 struct InventoryRequest {
   // Has the member "time" if the request does.
@@ -95,16 +102,24 @@ absl::Status load_inventory_version(ApiContext& context,
 }
 
 absl::Status post_inventory(ApiContext& context,
-                            const std::shared_ptr<Quota>& quota,
-                            HttpRequest& request, const Responder& responder) {
+                            const std::shared_ptr<InventoryQuotas>& quotas,
+                            HttpRequest& request, const Responder& client) {
   TWINWARP_ASSIGN_OR_RETURN(const std::optional<Time> time,
                             parse_time_parameter(request, "time"));
+  const Quota::Reservation slot = quotas->requests.reserve_amount(1);
+  if (!slot) {
+    return create_overload_error(fmt::format(
+        "nothing was applied: this node has {} inventories in progress",
+        kMaxPendingInventoryCount));
+  }
   // A row takes at least two bytes of the body.
   const std::size_t max_row_count =
       std::min(request.body.size() / 2, plant::kMaxInventoryRowCount);
   TWINWARP_ASSIGN_OR_RETURN(
       const Quota::Reservation reservation,
-      reserve_table_memory(*quota, max_row_count * kMaxInventoryRowBytes));
+      reserve_table_memory(quotas->table_bytes,
+                           max_row_count * kMaxInventoryRowBytes));
+  const Responder responder = client.add_status_listener([slot](int) {});
   context.workers.run_task(
       [body = std::move(request.body), time] {
         return parse_inventory_request(body, time);
@@ -128,9 +143,8 @@ void add_inventory_routes(ApiContext& context) {
        .role = Role::kIngest,
        .query_parameters = {"time"},
        .max_body_bytes = kMaxInventoryBodyBytes,
-       .handler =
-           std::bind_front(post_inventory, std::ref(context),
-                           std::make_shared<Quota>(kMaxPendingTableBytes))});
+       .handler = std::bind_front(post_inventory, std::ref(context),
+                                  std::make_shared<InventoryQuotas>())});
 }
 
 }  // namespace twinwarp

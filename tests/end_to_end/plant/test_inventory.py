@@ -1,8 +1,11 @@
 """Inventories and manual corrections on a running cluster."""
 
+import contextlib
+import http.client
 import json
 from concurrent.futures import ThreadPoolExecutor
 from time import time_ns
+from urllib.parse import urlsplit
 
 import pytest
 
@@ -17,6 +20,7 @@ from local_cluster import (
     read_peak_memory_mib,
     run_twinwarp,
     run_twinwarp_json,
+    wait_until,
 )
 from support.api_contract import SECOND, ApiClient
 from twinwarp import ApiError, Client
@@ -125,6 +129,26 @@ def test_queued_inventories_stay_within_the_memory_budget(start_cluster):
     assert statuses - {503} == {400}
     assert read_peak_memory_mib(cluster.nodes[0]["process_group"]) < 512
     body = {"objects": {"store": ["A"]}}
+    assert cluster.send_until_decided("POST", "/v1/inventory", body).status == 200
+
+
+def test_inventories_beyond_those_in_progress_are_refused(start_cluster):
+    cluster = start_cluster(plant=PLANT, node_count=1)
+    body = {"objects": {"store": ["A"]}}
+
+    def is_one_of_a_burst_refused():
+        with contextlib.ExitStack() as cleanup:
+            address = urlsplit(cluster.url).netloc
+            connections = [http.client.HTTPConnection(address) for _ in range(64)]
+            for connection in connections:
+                cleanup.callback(connection.close)
+                connection.connect()
+            for connection in connections:
+                connection.request("POST", "/v1/inventory", json.dumps(body))
+            bodies = [x.getresponse().read() for x in connections]
+        return any(b"16 inventories in progress" in x for x in bodies)
+
+    wait_until(is_one_of_a_burst_refused)
     assert cluster.send_until_decided("POST", "/v1/inventory", body).status == 200
 
 
