@@ -71,6 +71,7 @@ describes the code of its time. The [docs](../docs) describe the present.
 - [The cost of a reading](ingest-cost.md)
 - [Five machines near saturation](heavy-ingest.md)
 - [A saturated cluster](saturation.md)
+- [The overload cases at ten times their trigger](ten-times-the-limits.md)
 - [Refusing an event rate that the twin cannot sustain](event-rate-limit.md)
 - [Bounding the memory of the HTTP API](http-limits.md)
 
