@@ -30,5 +30,5 @@ were sighted later. That was the least of three causes.
 | The counts of earlier gates arrive after `clock_tolerance`. Before, a count in the instant of its sighting proved a lost read. | 1 |
 
 **Not solved,** in 24,000 seeds. In 7001, a counter pulls bodies that were scrapped unreported past two readers, and four pass for lost reads.
-In 13202, 15575 and 18523, 4 to 98 sightings wait for their parts at the end. In 11 plants, the reader has never reported, or has been
+In 13202, 15575 and 18523, 4 to 98 sightings wait for their parts at the end; [a later attempt](bugs/sink_ignores_stalled_sightings.md) fixed one of them. In 11 plants, the reader has never reported, or has been
 silent for so long that it cannot be told from a failed one.

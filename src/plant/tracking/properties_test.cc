@@ -319,6 +319,12 @@ TEST(TrackingPropertyTest, SurplusBodiesAreNotLostReadsOfTheSink) {
   }
 }
 
+// At the end, six sightings wait for parts that no search can bring.
+TEST(TrackingPropertyTest, SinkCountsSightingsWhosePartsCannotArrive) {
+  PropertyRun run(18523, /*is_faultless=*/true);
+  EXPECT_LE(std::abs(run.compute_output_error()), 3);
+}
+
 // Known issue: A sink's faultless reader can disagree with its jobs.
 TEST(TrackingPropertyTest, SinkWithAReaderIgnoresScrapAndMissingParts) {
   for (const std::uint64_t seed : {7001, 15575}) {

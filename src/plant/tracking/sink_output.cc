@@ -49,6 +49,13 @@ std::int64_t count_expected_sightings(const StateView& state) {
                state.copy_record<SightingLagRecord>().passage_count));
 }
 
+// Whether searches have failed for longer than a collision of two explains.
+bool has_stalled_search(const Step& step) {
+  const auto attempt = step.get_view().copy_record<AttemptRecord>();
+  return attempt.failure_count > 0 &&
+         step.get_time() - attempt.first_failure_time > kSecond;
+}
+
 }  // namespace
 
 void report_sink_supply(Step& step, std::int64_t count) {
@@ -143,10 +150,13 @@ void settle_sink_output(Step& step) {
   std::int64_t max_count = output.job_count;
   if (output.is_active != 0) {
     // Sightings that wait for their parts count if the model has shipped as
-    // many more. The part of the oldest is about to arrive.
+    // many more, or cannot bring them. The part of the oldest is about to
+    // arrive.
     min_count += std::clamp<std::int64_t>(
-        modeled_count - output.correction_count - output.job_count, 0,
-        std::max<std::int64_t>(waiting_count - 1, 0));
+        has_stalled_search(step)
+            ? waiting_count
+            : modeled_count - output.correction_count - output.job_count,
+        0, std::max<std::int64_t>(waiting_count - 1, 0));
     max_count += std::max(waiting_count, count_expected_sightings(state));
   }
   // Totals only rise, so undoing a correction would add a body to `entered`
