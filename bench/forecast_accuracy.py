@@ -178,8 +178,7 @@ def report_case(name: str, runs: list[Run]) -> bool:
     first_error = statistics.mean(run.content_errors[1] for run in runs)
     growths = [x.content_errors[last_day - 1] - x.content_errors[1] for x in runs]
     growth = statistics.mean(growths)
-    max_growth = MAX_CONTENT_ERROR_GROWTH + 2 * compute_standard_error(growths)
-    is_met = abs(bias) <= MAX_BIAS and growth <= max_growth
+    is_met = abs(bias) <= MAX_BIAS and growth <= MAX_CONTENT_ERROR_GROWTH
     print(
         f"{name}: bias {bias:+.2f}% (standard error {bias_error:.2f}), "
         f"coverage {compute_coverage(runs):.0f}%, content error {first_error:.1f}% "
