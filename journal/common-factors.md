@@ -26,6 +26,6 @@ are partly absorbed by free rollers. With that idle time as slack, the booths ha
 
 **Without effect.** Leaving out the first 64 sightings of each new queue did not stop a queue before `polish` from giving the booths 1.008.
 
-## Not solved
+## Feeders
 
-With counters, feeders still take blocking for failures: their `mtbf` is 0.3 to 0.7 of the modeled one, where the truth has 0.77.
+With counters, feeders still took blocking for failures: their `mtbf` was 0.3 to 0.7 of the modeled one, where the truth has 0.77. [That had another cause](bugs/feeder_takes_blocking_for_failures.md).

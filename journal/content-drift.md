@@ -78,7 +78,17 @@ of the modeled one. No line before it is saturated, because the skids set the fl
 **Failed.** With counters alone, the store in a repaint loop still adopts parts that the model has failed to send to repair. Pulls without a time limit in the repair branch changed the error from 15.8 to 15.0% in one plant,
 and from 12.8 to 14.8% in another.
 
-**Not solved.** In paint-shop-1 with readers and counters and seed 9000, the error rises from 5 to 28% by day 3. `booth-c` overflows and skips 18 counts, while the other lanes run empty.
+**[Solved later](bugs/queue_moves_before_counted_lanes.md).** In paint-shop-1 with readers and counters and seed 9000, the error rises from 5 to 28% by day 3. `booth-c` overflows and skips 18 counts, while the other lanes run empty.
 The twin's merge probably takes equal turns where the plant's serves the oldest body. Only the full lane could take those counts back.
 
 **Not built.** Filling a section whose line seems blocked would remove most of the error with counters alone. A line that is slower than its model gives the same counts, and nothing would withdraw the parts again.
+
+## A further attempt on repaint loops and final repair loops
+
+**With counters alone, the store in a repaint loop still gains parts.** In paint-shop-2 with seed 1000, the twin had sent too few parts to repair, so 13 to 18 waited before `wax`, where the plant had none. When the store then ran empty,
+the booths and `polish` adopted 15 parts within four hours. A pull through the repair branch without a time limit, only while the inspection has no space behind it, should have moved that queue instead.
+It did not: the mean errors of four seeds stayed at 13.2% in paint-shop-2, and went from 35.0 to 35.2% in paint-shop-1. It was not kept. These contents are listed as `undetermined`.
+
+**Outputs behind repair loops.** Of 1,200 random plants, eight are over 9 jobs off. Seven list their output as `undetermined`, with bounds that contain the truth.
+Seed 575 does not, and lacks 11 of 946 jobs, which are still in the twin. It has a counter in a loop without verdicts, before a loop with them. We guessed that pulls overrule those verdicts, but making that
+as costly as contradicting a gate left the error at 11.

@@ -51,7 +51,7 @@ stations alike. It was not tried.
 
 The [ten effects](../docs/plant-validation.md#effects-of-changes) are the same before and after the corrections of sinks and initial queues. The largest difference, 3.4 standard errors, is that of
 `booth-b-2` 50% slower: -108.7 jobs predicted, and -85.6 true. From the seeds 2000 and 3000 it is -68.6 against -54.5, and -90.4 against -95.0, each with standard errors of 4 to 5.
-So its sign depends on the start. The cause was not found.
+So its sign depends on the start. [One cause](bugs/last_lane_takes_waiting_for_cycle_time.md) was found later.
 
 ## Open
 

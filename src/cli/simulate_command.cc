@@ -19,6 +19,7 @@
 #include "plant/changes/changes.h"
 #include "plant/definition/parameters.h"
 #include "plant/definition/sensors.h"
+#include "plant/estimation/failure_factors.h"
 #include "plant/file/plant_file.h"
 #include "plant/kpi/deadlock.h"
 #include "plant/kpi/kpi.h"
@@ -216,11 +217,8 @@ Json forecast_job_counts(const plant::PlantModel& live,
                          const Snapshot& snapshot,
                          const SimulateArguments& arguments) {
   const plant::PlantDefinition& definition = live.get_definition();
-  std::vector<Reading> readings = plant::create_fork_readings(
-      definition, snapshot, arguments.parameters == "estimated");
-  std::ranges::copy(load_changes(definition, arguments, snapshot.time),
-                    std::back_inserter(readings));
-  std::ranges::stable_sort(readings, {}, &Reading::time);
+  const std::vector<Reading> changes =
+      load_changes(definition, arguments, snapshot.time);
   const std::int64_t start_count =
       plant::count_kpis(definition, snapshot).plant.job_count;
   Json counts = Json::array();
@@ -228,6 +226,11 @@ Json forecast_job_counts(const plant::PlantModel& live,
     const plant::PlantModel model(live.share_definition(),
                                   live.get_seed() + index,
                                   plant::Mode::kForecast);
+    std::vector<Reading> readings = plant::create_fork_readings(
+        definition, snapshot, arguments.parameters == "estimated");
+    plant::enable_failure_factors(model.get_seed(), live.get_seed(), readings);
+    std::ranges::copy(changes, std::back_inserter(readings));
+    std::ranges::stable_sort(readings, {}, &Reading::time);
     const plant::SimulationResult result =
         plant::simulate_plant(model, snapshot, readings,
                               snapshot.time + arguments.sample_interval, 0);

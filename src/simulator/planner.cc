@@ -7,6 +7,7 @@
 #include "model/plant_version.h"
 #include "plant/changes/changes.h"
 #include "plant/changes/fork_state.h"
+#include "plant/estimation/failure_factors.h"
 #include "plant/model/plant_model.h"
 #include "simulator/sequential_replay.h"
 
@@ -25,8 +26,12 @@ std::uint64_t compute_expected_digest(SequentialReplay live,
   const plant::PlantModel model(live_model.get_plant().share_definition(), seed,
                                 plant::Mode::kForecast);
   SequentialEngine engine(model, fork);
+  std::vector<Reading> fork_readings =
+      plant::create_fork_readings(definition, fork);
+  // The genesis of a simulated cluster has the default seed.
+  plant::enable_failure_factors(seed, pb::Genesis().seed(), fork_readings);
   for (const std::vector<Reading>& readings :
-       {plant::create_fork_readings(definition, fork),
+       {fork_readings,
         plant::convert_changes(
             definition, nlohmann::json::parse(request.changes()), fork.time)
             .value()}) {

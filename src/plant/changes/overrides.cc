@@ -6,6 +6,7 @@
 #include "plant/changes/removal.h"
 #include "plant/changes/retired_changes.h"
 #include "plant/changes/thresholds.h"
+#include "plant/estimation/failure_factors.h"
 #include "plant/flow/credit_mode.h"
 #include "plant/flow/exit_reservation.h"
 #include "plant/flow/ideal_time.h"
@@ -25,8 +26,10 @@ namespace {
 constexpr std::size_t kMaxLiveWatchCount = 256;
 
 // Replaces with samples what the live plant would learn from readings.
-void begin_forecast(Step& step, bool uses_estimates) {
-  end_estimation(step, uses_estimates);
+void begin_forecast(Step& step, double fork_value) {
+  const bool draws_errors = fork_value == kDrawnEstimatesValue;
+  draw_failure_factors(step, draws_errors);
+  end_estimation(step, /*uses_estimates=*/fork_value == 0 || draws_errors);
   end_tracking(step);
   schedule_failure(step);
   schedule_sensors_clear(step);
@@ -129,7 +132,7 @@ void apply_parameter_reading(Step& step, const Reading& reading) {
     return;
   }
   if (parameter == Parameter::kFork)
-    return begin_forecast(step, reading.value.get_number() == 0);
+    return begin_forecast(step, reading.value.get_number());
   if (parameter == Parameter::kThreshold)
     return apply_threshold_reading(step, reading);
   if (is_retired(parameter)) {

@@ -26,6 +26,7 @@ enum class Purpose : std::uint32_t {
   kResidualFailure,
   kResidualRepair,
   kForecastFailure,
+  kFailureFactors,
 };
 
 // Returns element `counter` of a stream.

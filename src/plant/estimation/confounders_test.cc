@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "plant/generator/ground_truth.h"
 #include "plant/tracking/test_line.h"
 
 namespace twinwarp::plant {
@@ -83,6 +84,67 @@ TEST(ConfoundersTest, LineBehindWhichTheQueueIsAtItsPeakMayBeBlocked) {
   EXPECT_EQ(find_estimate(live.run_until(kDay), "framing", "cycle_time"),
             "57s");
   EXPECT_EQ(find_estimate(live, "side", "cycle_time"), nullptr);
+}
+
+// The assembly is the first of eight stations, whose failures only the last
+// one's counter shows. The feeder fails as modeled.
+TEST(ConfoundersTest, FeederThatAnUngatedAssemblyBlocksHasNotFailed) {
+  std::vector<Json> objects;
+  for (int index = 0; index < 8; ++index) {
+    Json& station = objects.emplace_back(
+        create_station(fmt::format("framing-{}", index), 57 * kSecond));
+    station.update({{"mtbf", "exponential 8h"}, {"mttr", "8m"}});
+    objects.push_back(create_buffer(fmt::format("roller-{}", index), 1));
+  }
+  objects[0].update({{"type", "assembly"}, {"components", {"rack"}}});
+  Json file =
+      Json::parse(format_series(objects, {create_sensor("framing-7", "counter"),
+                                          create_sensor("side", "counter")}));
+  for (const Json& object : Json::parse(
+           R"([{"name":"panels","type":"source","next":"side"},
+               {"name":"side","type":"station","cycle_time":"54s",
+                "mtbf":"exponential 8h","mttr":"5m","next":"rack"},
+               {"name":"rack","type":"buffer","capacity":12,
+                "next":"framing-0"}])"))
+    file["objects"].push_back(object);
+  TestPlant live(file.dump());
+  live.add_readings(
+      GroundTruth(unwrap_result(parse_plant(file.dump())), 7, kTestStartTime)
+          .run_until(kTestStartTime + 7 * kDay));
+  const Json mtbf = find_estimate(live.run_until(7 * kDay), "side", "mtbf");
+  EXPECT_TRUE(mtbf.is_null() ||
+              *parse_duration(mtbf.get<std::string>()) > 5 * kHour)
+      << mtbf;
+}
+
+// Lane a takes a body whenever it is free, and lane b gets the others with
+// gaps.
+TEST(ConfoundersTest, WaitOfTheLastLaneIsNoCycleTime) {
+  const std::string file = format_plant_file(
+      R"({"name":"in","type":"source","next":"seal"},
+         {"name":"seal","type":"station","cycle_time":"64s","next":"store"},
+         {"name":"store","type":"buffer","capacity":40,
+          "next":["a-entry","b-entry"]},
+         {"name":"a-entry","type":"buffer","capacity":3,"next":"a"},
+         {"name":"b-entry","type":"buffer","capacity":3,"next":"b"},
+         {"name":"a","type":"station","cycle_time":"120s","next":"out"},
+         {"name":"b","type":"station","cycle_time":"120s","next":"out"},
+         {"name":"out","type":"sink"})",
+      fmt::format("{},{},{}", create_sensor("seal", "counter").dump(),
+                  create_sensor("a", "counter").dump(),
+                  create_sensor("b", "counter").dump()));
+  TestPlant live(file);
+  // The twin keeps the bodies in the entry of b, and none before the split.
+  const auto add_counts = [&](const char* sensor, Duration interval,
+                              Duration delay) {
+    live.add_reading(1, sensor, 0);
+    for (int job = 1; job * interval < kDay; ++job)
+      live.add_reading(delay + job * interval, sensor, job);
+  };
+  add_counts("seal.counter", 64 * kSecond, 0);
+  add_counts("a.counter", 120 * kSecond, 380 * kSecond);
+  add_counts("b.counter", 960 * kSecond / 7, 380 * kSecond);
+  EXPECT_EQ(find_estimate(live.run_until(kDay), "b", "cycle_time"), nullptr);
 }
 
 // The real loop has 10 skids instead of 12, and so a job every 66 s.

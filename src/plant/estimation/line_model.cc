@@ -35,14 +35,6 @@ struct LineStage {
   std::array<double, kSimulatedJobCount> departure_times{};
 };
 
-double compute_standard_deviation(const Distribution& distribution) {
-  const auto samples = draw_moment_samples(distribution);
-  const auto mean = static_cast<double>(distribution.mean);
-  double sum = 0;
-  for (const double sample : samples) sum += (sample - mean) * (sample - mean);
-  return std::sqrt(sum / samples.size());
-}
-
 // Returns the mean time of the slowest variant after the longest changeover.
 double compute_longest_job_time(const ObjectDefinition& object,
                                 Duration cycle_time) {
@@ -358,6 +350,14 @@ std::array<double, 64> draw_moment_samples(const Distribution& distribution) {
                         std::accumulate(samples.begin(), samples.end(), 0.0);
   for (double& sample : samples) sample *= factor;
   return samples;
+}
+
+double compute_standard_deviation(const Distribution& distribution) {
+  const auto samples = draw_moment_samples(distribution);
+  const auto mean = static_cast<double>(distribution.mean);
+  double sum = 0;
+  for (const double sample : samples) sum += (sample - mean) * (sample - mean);
+  return std::sqrt(sum / samples.size());
 }
 
 }  // namespace twinwarp::plant

@@ -21,6 +21,8 @@ struct LineModel {
     // How much longer it can stop without costing a job, because free slots lie
     // between it and the slowest station before it.
     double idle_time = 0;
+    // Whether its line is behind a slower one, and so makes up for a delay.
+    bool recovers_delays = false;
   };
 
   // From the counter's station up to the first station.
@@ -69,5 +71,6 @@ LineNeighbors describe_line_neighbors(const Step& step, const LineModel& model,
 
 // Returns stratified samples whose mean is that of `distribution`.
 std::array<double, 64> draw_moment_samples(const Distribution& distribution);
+double compute_standard_deviation(const Distribution& distribution);
 
 }  // namespace twinwarp::plant

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cmath>
-#include <limits>
 #include <optional>
 #include <utility>
 
@@ -24,8 +23,6 @@ namespace {
 
 constexpr double kMinIntervalCount = 100;
 constexpr double kMinLineFailureCount = 5;
-// The model weighs as much as this many failures of a line.
-constexpr double kLinePriorCount = 2;
 // With more samples of several jobs between two surveys, the intervals are
 // those of the polling.
 constexpr std::uint8_t kMaxMultipleIncreaseCount = 2;
@@ -40,15 +37,17 @@ constexpr double kPaceTolerance = 1.02;
 constexpr std::size_t kMaxCounterSearchSize = 512;
 
 constexpr double kFullShare = 255;
+constexpr double kMaxSurveyedRepairCount = (1 << 15) - 1;
 
 struct SurveyMessage {
   MessageKind kind = MessageKind::kSurvey;
   // 1 minus LineModel::Member::flow_share, in units of 1 / kFullShare.
   std::uint8_t bypass_share = 0;
   // See FaultObservationRecord::line_repair_count.
-  std::uint16_t repair_count = 0;
+  std::uint16_t repair_count : 15 = 0;
+  // This and `slack_time` are from LineModel::Member.
+  std::uint16_t recovers_delays : 1 = 0;
   LineFactors factors;
-  // See LineModel::Member.
   float slack_time = 0;
   // A count that is at most this late does not count as a stop.
   float max_delay = 0;
@@ -171,6 +170,7 @@ LineSurvey describe_object(const Step& step, const SurveyMessage& message) {
     const double delay =
         flow_share * std::max(repair_time - message.slack_time, 0.0);
     const bool is_stop = !is_lane && delay > message.max_delay;
+    if (!is_stop && message.recovers_delays != 0) continue;
     if (is_stop) survey.expected_stop_count += static_cast<float>(rate);
     (is_stop ? survey.expected_stop_time : survey.expected_delay) +=
         static_cast<float>(rate * delay);
@@ -306,7 +306,9 @@ std::optional<double> count_own_stops(const Step& step, const LineRecord& line,
     return std::nullopt;
   const double neighbor_share =
       compute_neighbor_share(line, neighbors.down_share);
-  if (neighbor_share <= kMaxNeighborDownShare &&
+  // Queues in a reader's section hide some of its failures.
+  if (station.has_completion_sensor &&
+      neighbor_share <= kMaxNeighborDownShare &&
       neighbors.max_interval <= line.pace.mean_interval)
     return line.stops.observed_sum;
   // Only a significant excess over what the neighbors can add is evidence.
@@ -394,8 +396,8 @@ SurveyMessage compute_factors(const Step& step, LineRecord& line,
     factors.failure_rate = compute_failure_factor(failures);
   }
   if (repairs.sample_count >= kMinLineFailureCount) {
-    message.repair_count = std::llround(std::min<double>(
-        repairs.sample_count, std::numeric_limits<std::uint16_t>::max()));
+    message.repair_count = std::llround(
+        std::min<double>(repairs.sample_count, kMaxSurveyedRepairCount));
     factors.repair_time = compute_failure_factor(repairs);
   }
   const ObservedRatio& intervals = line.intervals;
@@ -455,6 +457,7 @@ void start_survey(Step& step, const LineModel& model) {
       std::max(compute_stop_threshold(line) - line.estimated_interval, 0.0));
   for (const LineModel::Member& member : model.members) {
     message.slack_time = static_cast<float>(member.slack_time);
+    message.recovers_delays = member.recovers_delays;
     message.bypass_share = static_cast<std::uint8_t>(
         std::lround(kFullShare * (1 - member.flow_share)));
     step.send_message(member.object, 0, message);
@@ -630,15 +633,16 @@ void observe_sighting(Step& step, bool is_continuous) {
   const bool follows_break =
       static_cast<double>(step.get_time() - gate.increase_time) >
       interval + mean_interval;
-  if (follows_break || interval >= compute_stop_threshold(line)) {
-    // A stop itself causes the queue, so it is no fair sample. So does a break,
-    // in which ovens empty. The lines behind the slowest one then make up for
-    // it at their own pace.
-    line.uneven_count = kSurveyJobCount;
-  } else if (has_own_pace && is_measurable) {
+  // The probe for `has_own_pace` precedes this interval, so a stop has not
+  // caused the queue that makes it a sample.
+  if (has_own_pace && is_measurable && !follows_break)
     add_count_interval(step, interval, 1, line);
-    line.window.exposed_job_count = 0;
-  }
+  // The lines behind the slowest one make up for a stop at their own pace. They
+  // also do after a break, in which ovens empty and so cause gaps.
+  if (follows_break) line.uneven_count = kSurveyJobCount;
+  line.backlog_time = interval >= compute_stop_threshold(line)
+                          ? (kSurveyJobCount - 1) * mean_interval
+                          : std::max(line.backlog_time - mean_interval, 0.0);
   if (line.uneven_count > 0) --line.uneven_count;
   if (!has_space(step) || !is_measurable) mark_uneven(line);
   query_line_neighbors(step);

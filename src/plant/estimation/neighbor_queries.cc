@@ -5,6 +5,7 @@
 #include "plant/estimation/records.h"
 #include "plant/state/records.h"
 #include "plant/tracking/saturation.h"
+#include "plant/tracking/tracking_hooks.h"
 
 namespace twinwarp::plant {
 namespace {
@@ -15,6 +16,8 @@ constexpr double kMinPeakDistance = 3;
 // For each count, because corrections shift the twin's contents.
 constexpr double kPeakDecay = 1.0 / 512;
 constexpr std::uint8_t kMaxQueriedStoreCount = 16;
+// Bounds the time of a query.
+constexpr int kMaxAssemblyDistance = 64;
 
 struct NeighborQuery {
   enum Subject : std::uint8_t {
@@ -23,7 +26,11 @@ struct NeighborQuery {
     kFreeSlot,
     kHeadroom,
     // The reply to kWaitingPart.
-    kNoWaitingPart
+    kNoWaitingPart,
+    // No query; see prefer_full_lane.
+    kFullLane,
+    // Like kWaitingPart, for the split before a lane.
+    kWaitingPartAtSplit
   };
 
   MessageKind kind = MessageKind::kSupplyQuery;
@@ -62,10 +69,35 @@ bool has_slot_for_counted_part(const Step& step) {
 
 // The twin's content differs from the plant's by an unknown offset, and so does
 // the usable capacity. Only a content below its own peak proves free slots.
-bool is_below_peak(Step& step, ObjectIndex counter, double content) {
+bool is_below_peak(Step& step, ObjectIndex counter, double content,
+                   double uncertain_count = 0) {
   double& peak = step.upsert_record<PeakContentRecord>(counter).content;
   peak = std::max(peak - kPeakDecay, content);
-  return content + kMinPeakDistance < peak;
+  return content + uncertain_count + kMinPeakDistance < peak;
+}
+
+// Returns the slots from the assembly that this store feeds to the next gate or
+// larger store. While the plant's assembly is down or starved, the twin's fills
+// them with components that the plant still has in this store. A level
+// corrects that.
+double count_ungated_assembly_slots(const Step& step) {
+  const ObjectDefinitions& objects = step.get_plant().objects;
+  const Links& outputs = step.get_object().outputs;
+  if (outputs.size() != 1 || outputs[0].credit_mode != CreditMode::kComponent ||
+      step.get_view().find_record<LevelRecord>() != nullptr)
+    return 0;
+  double slot_count = 0;
+  ObjectIndex index = outputs[0].peer;
+  for (int distance = 0; distance < kMaxAssemblyDistance && index != kNoObject;
+       ++distance) {
+    const ObjectDefinition& object = objects[index];
+    if (object.has_completion_sensor || object.has_body_id_sensor ||
+        (!is_station(object.type) && !is_in_line(object, object.parameters)))
+      break;
+    slot_count += object.parameters.capacity;
+    index = find_main_neighbor(objects, object, /*is_upstream=*/false);
+  }
+  return slot_count;
 }
 
 // Returns false if this pool, or the consecutive stores that end here, may be
@@ -86,8 +118,40 @@ bool check_headroom(Step& step, NeighborQuery query) {
     step.send_message(object.outputs[0].peer, 0, query);
     return true;
   }
-  return is_below_peak(step, query.counter, query.part_count) ||
+  return is_below_peak(step, query.counter, query.part_count,
+                       count_ungated_assembly_slots(step)) ||
          !query.has_queue;
+}
+
+// Which lane has the parts behind a split is a guess. So the entry of a lane
+// proves supply only if parts also wait before the split.
+void query_split_before_lane(Step& step, NeighborQuery query) {
+  const Link* const input = find_only_input(step.get_object());
+  if (input == nullptr || !is_in_line(step.get_object(), step.get_parameters()))
+    return;
+  const ObjectDefinition& split = step.get_plant().objects[input->peer];
+  if (!is_queried_store(split) || split.count_regular_outputs() < 2) return;
+  query.subject = NeighborQuery::kWaitingPartAtSplit;
+  step.send_message(input->peer, 0, query);
+}
+
+// The plant's merge may serve its lanes in another order than the twin's. A
+// lane that counts a part without space for it has had too few turns, so its
+// request goes first. Forwards `query` until it reaches that merge.
+void prefer_full_lane(Step& step, ObjectIndex sender, NeighborQuery query) {
+  const ObjectDefinition& object = step.get_object();
+  if (object.inputs.size() == 1) {
+    if (object.outputs.size() == 1 && is_queried_store(object) &&
+        ++query.store_count < kMaxQueriedStoreCount)
+      step.send_message(object.outputs[0].peer, 0, query);
+    return;
+  }
+  for (std::size_t input = 0; input < object.inputs.size(); ++input) {
+    InputState& state = step.get_input(input);
+    if (state.request_order == 0) continue;
+    state.request_order =
+        object.inputs[input].peer == sender ? 1 : state.request_order + 1;
+  }
 }
 
 }  // namespace
@@ -121,6 +185,8 @@ void query_line_neighbors(Step& step) {
       send_query(output.peer, NeighborQuery::kFreeSlot);
     if (output_count == 1 && is_queried_store(objects[output.peer]))
       send_query(output.peer, NeighborQuery::kHeadroom);
+    if (output_count == 1 && !station.section.is_counted && !has_space(step))
+      send_query(output.peer, NeighborQuery::kFullLane);
   }
 }
 
@@ -134,9 +200,16 @@ bool handle_neighbor_query(Step& step, const Event& event) {
     case NeighborQuery::kNoWaitingPart:
       step.upsert_record<CounterPaceRecord>().supplied_count = 0;
       return true;
+    case NeighborQuery::kFullLane:
+      prefer_full_lane(step, event.sender, query);
+      return false;
     case NeighborQuery::kWaitingPart:
       is_ready = can_supply_line(step);
       reply.subject = NeighborQuery::kNoWaitingPart;
+      if (is_ready) query_split_before_lane(step, query);
+      break;
+    case NeighborQuery::kWaitingPartAtSplit:
+      is_ready = can_supply_line(step);
       break;
     case NeighborQuery::kFreeSlot:
       is_ready = has_slot_for_counted_part(step);

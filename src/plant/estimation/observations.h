@@ -10,6 +10,9 @@
 
 namespace twinwarp::plant {
 
+// The model weighs as much as this many failures of a line.
+inline constexpr double kLinePriorCount = 2;
+
 // Sets `time` to `now`, and returns the weight that earlier observations keep.
 double advance_memory(Time now, Time& time);
 // Brings the sums of both records to the time of the last event in `core`.

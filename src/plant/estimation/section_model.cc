@@ -178,7 +178,6 @@ SectionModel simulate_section(const Step& step, const LineRecord& record) {
   bool is_known = true;
   for (const SectionLine& line : lines) {
     const LinePace& own = line.model.pace;
-    const bool is_limit = line.interval >= kMinLimitShare * pace.mean_interval;
     pace.max_interval = std::max(pace.max_interval, own.max_interval);
     pace.has_variable_cycle |= own.has_variable_cycle;
     pace.station_count += own.station_count;
@@ -188,13 +187,22 @@ SectionModel simulate_section(const Step& step, const LineRecord& record) {
       // Only the times of stations are estimated.
       is_known &= own.station_count > 0;
     }
+  }
+  for (const SectionLine& line : lines) {
+    const bool is_limit = line.interval >= kMinLimitShare * pace.mean_interval;
+    // Behind the slowest line, no queue hides a failure from the reader.
+    const bool follows_limit = !is_limit &&
+                               line.distance < model.limit_distance &&
+                               line.job_share > kMinLimitShare;
     for (LineModel::Member member : line.model.members) {
       const ObjectDefinition& object = objects[member.object];
       is_known &= has_known_load(object);
       // Each reject is a gap between sightings.
       if (object.parameters.rework_rate + object.parameters.scrap_rate > 0)
         pace.max_interval = std::max(pace.max_interval, 2 * pace.mean_interval);
-      member.flow_share = is_limit ? std::min(line.job_share, 1.0) : 0;
+      member.recovers_delays = follows_limit;
+      member.flow_share =
+          is_limit || follows_limit ? std::min(line.job_share, 1.0) : 0;
       // No failure of a lane is left out as a stop, so only its cost matters.
       if (member.flow_share < 1) member.slack_time += member.idle_time;
       model.line.members.push_back(member);

@@ -49,6 +49,27 @@ TEST(ReaderSectionTest, QueueGivesThePaceOfTheSlowestLanesAndStaysBeforeThem) {
               8 * 3600.0 / 63, 6);
 }
 
+// The station stops for 5 minutes after every 100 bodies.
+Json estimate_mtbf_from_sightings(std::string_view modeled_mtbf) {
+  Json station = create_station("weld", kMinute);
+  station.update({{"mtbf", modeled_mtbf}, {"mttr", "5m"}});
+  TestPlant twin(format_series({station, create_station("exit", 40 * kSecond)},
+                               {create_sensor("exit", "body_id")}));
+  for (int body = 1; body < 2500; ++body) {
+    twin.add_reading((body + body / 100 * 5) * kMinute, "exit.body_id",
+                     fmt::format("VIN{}", body));
+  }
+  return twin.run_until(40 * kHour)
+      .get_state("weld")["estimates"]["mtbf"]["estimated"];
+}
+
+TEST(ReaderSectionTest, ExcessOfGapsGivesTheFailureRate) {
+  const Json mtbf = estimate_mtbf_from_sightings("exponential 20h");
+  ASSERT_TRUE(mtbf.is_string());
+  EXPECT_LT(*parse_duration(mtbf.get<std::string>()), 5 * kHour);
+  EXPECT_EQ(estimate_mtbf_from_sightings("exponential 100m"), nullptr);
+}
+
 TEST(ReaderSectionTest, StarvedSectionHasNoEstimate) {
   TestPlant twin(add_readers(kLanes, {"in", "exit"}));
   // The oven takes 20% longer than modeled.
@@ -128,7 +149,7 @@ TEST(ReaderSectionTest, OvertakenBodiesGiveTheRepaints) {
     EXPECT_LE(twin.count_held("store"), 2);
     EXPECT_NEAR(
         twin.get_state("check")["estimates"]["rework_rate"]["estimated"],
-        1 - static_cast<double>(job_count) / kInspectionCount, 0.01);
+        1 - static_cast<double>(job_count) / kInspectionCount, 0.005);
   }
 }
 

@@ -35,6 +35,15 @@ FailureAgeRecord& store_last_failure(Step& step) {
   return step.upsert_record<FailureAgeRecord>() = record;
 }
 
+Distribution scale_mean(Distribution distribution, double factor) {
+  if (factor != 1) {
+    distribution.mean = static_cast<Duration>(
+        std::clamp(static_cast<double>(distribution.mean) * factor, 1.0,
+                   double{kMaxDuration}));
+  }
+  return distribution;
+}
+
 }  // namespace
 
 bool has_good_fault_signal(const StateView& state) {
@@ -70,7 +79,9 @@ void reset_failure_age(Step& step) {
 }
 
 Duration draw_time_to_failure(Step& step) {
-  const Distribution mtbf = step.get_parameters().mtbf;
+  const Distribution mtbf = scale_mean(
+      step.get_parameters().mtbf,
+      step.get_view().copy_record<FailureFactorsRecord>().mtbf_factor);
   const Duration clock = get_exposure_clock(step.get_object(), step.get_core());
   const FailureAgeRecord last_failure = get_last_failure(step);
   const Duration age = clock - last_failure.exposure_clock;
@@ -127,9 +138,13 @@ void revise_failure_time(Step& step, const Distribution& former_mtbf) {
 Duration draw_repair_time(Step& step, Time start_time) {
   const std::uint32_t failure_count =
       step.upsert_record<StoppageRecord>().failure_count++;
-  const Distribution& mttr = get_repair_distribution(step.get_parameters());
-  if (start_time >= step.get_time())
-    return step.draw_duration(mttr, Purpose::kRepair, failure_count);
+  const auto factors = step.get_view().copy_record<FailureFactorsRecord>();
+  const Distribution mttr = scale_mean(
+      get_repair_distribution(step.get_parameters()), factors.mttr_factor);
+  if (start_time >= step.get_time()) {
+    return step.draw_duration(mttr, Purpose::kRepair,
+                              factors.repair_stream << 32 | failure_count);
+  }
   const std::uint64_t bits =
       step.draw_bits(Purpose::kResidualRepair, start_time);
   // A repair that has outlasted its distribution begins again.

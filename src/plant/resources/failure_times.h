@@ -23,6 +23,18 @@ struct FailureAgeRecord {
   std::uint32_t abandoned_count = 0;
 };
 
+// In a forecast; see plant/estimation/failure_factors.h.
+struct FailureFactorsRecord {
+  static constexpr RecordKind kKind = RecordKind::kFailureFactors;
+
+  // These multiply the means of `mtbf` and `mttr`.
+  double mtbf_factor = 1;
+  double mttr_factor = 1;
+  // A live plant draws no time for a repair that sensors report. Without this,
+  // all its forecasts would have the same repair times.
+  std::uint64_t repair_stream = 0;
+};
+
 // From the first reading of a `fault` or `running` sensor, which is the key.
 struct FaultSignalRecord {
   static constexpr RecordKind kKind = RecordKind::kFaultSignal;

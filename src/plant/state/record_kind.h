@@ -145,6 +145,7 @@ enum class RecordKind : std::uint16_t {
   kRepairJob = 234,
   kRepairWork = 235,
   kLineDigest = 236,
+  kFailureFactors = 250,
   kSightingLag = 270,
 };
 

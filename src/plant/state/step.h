@@ -52,7 +52,12 @@ class BasicStep {
   bool is_live() const { return model_.get_mode() == Mode::kLive; }
 
   std::uint64_t draw_bits(Purpose purpose, std::uint64_t counter) const {
-    return draw_random_bits(model_.get_seed(), get_index(), purpose, counter);
+    return draw_shared_bits(get_index(), purpose, counter);
+  }
+  // Returns the same bits in all objects that name `owner`.
+  std::uint64_t draw_shared_bits(ObjectIndex owner, Purpose purpose,
+                                 std::uint64_t counter) const {
+    return draw_random_bits(model_.get_seed(), owner, purpose, counter);
   }
   Duration draw_duration(Distribution distribution, Purpose purpose,
                          std::uint64_t counter) const {

@@ -433,6 +433,7 @@ void RunHost::continue_start(Run& run,
                                       ->get_plant()
                                       .share_definition(),
                                   run.specification);
+  inputs->plant_seed = context_.twin.get_genesis().seed();
   if (run.edited_model) {
     inputs->migrate_fork = [from = *model,
                             to = run.edited_model](Snapshot& fork) {

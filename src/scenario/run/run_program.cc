@@ -6,6 +6,7 @@
 #include "plant/changes/fork_state.h"
 #include "plant/changes/thresholds.h"
 #include "plant/definition/parameters.h"
+#include "plant/estimation/failure_factors.h"
 #include "plant/orders/due_orders.h"
 #include "scenario/request.h"
 
@@ -92,6 +93,7 @@ std::vector<Reading> RunInputs::list_readings(const Snapshot& start) const {
 
   std::vector<Reading> readings = plant::create_fork_readings(
       definition, start, !request.uses_modeled_parameters());
+  plant::enable_failure_factors(request.seed(), plant_seed, readings);
   for (const Reading& change : list_changes()) {
     if (is_local[model.get_reading_receiver(change.sensor)]) {
       readings.push_back(change);

@@ -42,6 +42,8 @@ struct RunInputs {
   pb::ScenarioRequest request;
   bool is_baseline;
   plant::PlantModel model;
+  // That of the live plant; see plant::enable_failure_factors.
+  std::uint64_t plant_seed = model.get_seed();
   Time start_time;
   std::vector<Time> sample_times;
   // Empty unless the request edits the plant.

@@ -1,8 +1,13 @@
 """Parameters learned on a cluster, their use in what-ifs and the forecast's record."""
 
+import re
+from datetime import timedelta
+
 import pytest
 
 import forecast_accuracy
+from ground_truth.simulation import START
+from ground_truth.situations import WARM_UP_TIME
 from harness.client import MILLISECOND, SECOND, get_time
 from local_cluster import parse_time, run_twinwarp, run_twinwarp_json, wait_until
 from support.api_contract import ApiClient, check_error, create_reading
@@ -125,14 +130,7 @@ def test_backtest_of_a_plant_with_a_repaint_loop_meets_the_targets(sensors):
     assert forecast_accuracy.compute_coverage(runs) >= 53
 
 
-# Known issue: Without levels, a queue can lie on the wrong side of counted lanes.
-@pytest.mark.parametrize(
-    "seed",
-    [
-        1000,
-        pytest.param(9000, marks=pytest.mark.xfail(raises=AssertionError, strict=True)),
-    ],
-)
+@pytest.mark.parametrize("seed", [1000, 9000])
 def test_queue_stays_before_counted_lanes(seed):
     sensors = "readers+line-counters"
     arguments = ["--replications=1", "--shifts=4", "--sensors", sensors]
@@ -141,7 +139,43 @@ def test_queue_stays_before_counted_lanes(seed):
     assert run.content_errors[-1] <= 10
 
 
-# Known issue: Readers alone give no failure rates.
+def run_with_line_counters(plant_name, seed, *arguments):
+    parser = forecast_accuracy.create_parser()
+    options = parser.parse_args([*arguments, "--sensors", "line-counters"])
+    return list(forecast_accuracy.run_backtest(options, plant_name, seed).values())
+
+
+def parse_hours(duration):
+    return int(re.match(r"(\d+)h", duration)[1])
+
+
+def test_percentiles_cover_the_shifts_of_a_counted_paint_shop():
+    arguments = ("--replications=10", "--shifts=20")
+    runs = run_with_line_counters("paint-shop-2", 8000, *arguments)
+
+    coverage = forecast_accuracy.compute_coverage(runs)
+
+    assert coverage >= forecast_accuracy.COVERAGE_RANGE[0]
+
+
+def test_blocked_feeder_gets_its_true_failure_rate(tmp_path):
+    arguments = ("--replications=1", "--shifts=4", f"--output={tmp_path}")
+    run_with_line_counters("car", 1000, *arguments)
+    (directory,) = tmp_path.iterdir()
+    start = START + timedelta(seconds=WARM_UP_TIME)
+
+    estimates = run_twinwarp_json(
+        *("simulate", directory / "plant.json", "--duration=72h"),
+        *("--readings", directory / "readings.jsonl", "--start", start.isoformat()),
+    )["estimates"]
+
+    # The ground truth has 0.77 of each modeled value.
+    mtbf = estimates["left-side-1"]["mtbf"]
+    ratio = parse_hours(mtbf["estimated"]) / parse_hours(mtbf["modeled"])
+    assert ratio >= 0.65, mtbf
+
+
+# Known issue: Readers alone miss most failures.
 @pytest.mark.xfail(raises=AssertionError, strict=True)
 def test_readers_remove_the_bias_of_frequent_failures():
     arguments = ["--replications=3", "--shifts=8", "--sensors", "readers"]
