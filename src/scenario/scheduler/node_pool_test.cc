@@ -222,7 +222,7 @@ TEST_F(NodePoolTest, SparesControlAndInnerNodesUnlessRequestNeedsThem) {
     member.set_state(pb::Member::ACTIVE);
   }
   const std::vector<NodeIndex> spared_nodes = list_spared_nodes(configuration);
-  ASSERT_THAT(spared_nodes, ElementsAre(1, 2, 3, 4, 36, 37, 38, 39));
+  ASSERT_THAT(spared_nodes, ElementsAre(1, 2, 3, 4, 15, 23, 31, 39));
   NodePool pool = create_pool(40, 60'000, {}, spared_nodes);
   EXPECT_THAT(NodePool(pool).allocate_nodes({36, 36}, 1, Sharing::kNever),
               SizeIs(36));
