@@ -35,6 +35,7 @@ The peak is the highest resident memory of a node, with a budget of 512 MiB.
 
 Both had failed on a loaded host after the rules for [saturation](saturation.md) were added. That build passed both at a load of 20 to 30:
 1,990 closes took the lag to 3.9 s, and a backlog of 45 s stalled commit for 1.8 s.
+On a quiet machine, the closes reached 3.0 to 3.9 s in three runs each of that build and a later one.
 
 At a load of 261, a later build reached 58 s with the closes, and all feeds failed. No node logged saturation. The five voters, which that case confines to two cores,
 got 3 to 18% of a core each. So the host explains that failure. The backlog's earlier failures were not reproduced at 45 s, and have no confirmed cause.

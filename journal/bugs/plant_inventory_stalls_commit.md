@@ -22,6 +22,7 @@ The highest lag in s, on a quiet machine, with old and new alternating:
 | 800 ms ahead, with batches of 512; of 256 | 1.9, 1.5, 1.5; 2.0, 1.4, 1.9 | |
 | **800 ms ahead, with batches of 1,024** | 1.5; 1.6; 1.7 | 1.4; 2.4; 1.9 |
 
+With the later changes to the census, nine runs without readings reached 1.4 to 1.9 s, against 2.7 to 4.8 s before. One of each had new epochs.
 At 300,000 readings/s without an inventory, the p99 was 1.12 to 1.14 s before and 1.13 s after.
 
 **What remains.** The work is still about 7 s of CPU time. With readings, one run in three exceeded 2 s. On four cores that other programs also used, at a load average of 74, four runs reached 2.3 to 5.9 s, three of them with new epochs.
