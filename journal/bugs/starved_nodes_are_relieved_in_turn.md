@@ -5,4 +5,6 @@
 - **Cause.** Slowness counted as common only once three nodes had waited for a CPU for two thirds of the time. Nodes near that threshold cross it one at a time.
 - **Fix.** It is also common if most nodes wait for a third of the time. The same case then relieved no node in the first 33 s, which were inspected, and its lag stayed under 6.2 s.
 - **Test.** `StarvedNodeTest.IsNotRelievedIfMostOthersAreNearlyStarved`.
-- **Cost.** In such a cluster, a node with a slow disk is relieved only if it blocks a log.
+- **Regression.** An independent model-run test found that a node with a stalled disk then stayed active too. Such a node no longer reports itself as nearly starved, and the rule spares only those that do.
+  `MembershipTest.AStalledDiskIsRelievedOnBusyMachines` tests that.
+- **Cost.** In such a cluster, a node that gets almost no CPU time keeps its LPs, unless it is silent.

@@ -664,17 +664,19 @@ void Membership::relieve_degraded_nodes(const pb::Configuration& current) {
     return entry.second.load.is_nearly_starved() && !entry.second.is_evicted;
   };
   const bool is_slowness_common =
-      (std::cmp_greater(std::ranges::count_if(nodes_, was_slow),
-                        kMaxFaultCount) ||
-       std::cmp_greater(std::ranges::count_if(nodes_, is_nearly_starved),
-                        std::max(kMaxFaultCount, nodes_.size() / 2))) &&
-      !has_blocked_log(current, degraded);
+      std::cmp_greater(std::ranges::count_if(nodes_, was_slow), kMaxFaultCount);
+  const bool is_starvation_common =
+      std::cmp_greater(std::ranges::count_if(nodes_, is_nearly_starved),
+                       std::max(kMaxFaultCount, nodes_.size() / 2));
   // Many degraded nodes have a common cause, which moving LPs would not remove.
   if (degraded.size() > kMaxFaultCount) return;
   for (const NodeIndex index : degraded) {
     const Node& node = nodes_[index];
-    if (node.relief.end_time > now ||
-        (is_slowness_common && !node.report.is_disk_full()) ||
+    const bool has_common_cause =
+        (is_slowness_common ||
+         (is_starvation_common && node.load.is_nearly_starved())) &&
+        !node.report.is_disk_full() && !has_blocked_log(current, degraded);
+    if (node.relief.end_time > now || has_common_cause ||
         now - node.degraded_since < 2 * context_.get_heartbeat_interval()) {
       continue;
     }

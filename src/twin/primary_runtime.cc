@@ -193,6 +193,9 @@ void PrimaryRuntime::report_wave(const ParticipantMachine::Wave& wave,
   report.mutable_machine_load()->set_is_saturated(
       state_.saturation.is_saturated() ||
       report.flow().limit().reason() == pb::FlowLimit::INGEST_RATE);
+  // Busy machines do not explain a stalled disk, so they prevent no relief.
+  if (state_.replicas.get_write_delay() > context_.get_eviction_timeout())
+    report.mutable_machine_load()->clear_is_nearly_starved();
   add_warnings(report);
   // The maximum keeps the reports in order.
   reported_time_ = std::max(reported_time_, gvt.minimum_time);

@@ -206,6 +206,24 @@ TEST_F(MembershipTest, ANodeThatMissedAShorterFailureTimeoutRejoins) {
   EXPECT_THAT(list_members(0, pb::Member::EVICTED), IsEmpty());
 }
 
+TEST_F(MembershipTest, AStalledDiskIsRelievedOnBusyMachines) {
+  ScriptedCluster& cluster = start_cluster();
+  const auto run_throttled = [&](Duration duration) {
+    for (const Time end = cluster.get_time() + duration;
+         cluster.get_time() < end;) {
+      for (const bool is_suspended : {true, false}) {
+        for (const NodeIndex node : cluster.list_nodes())
+          cluster.set_suspended(node, is_suspended);
+        cluster.run_for((is_suspended ? 50 : 35) * kMillisecond);
+      }
+    }
+  };
+  run_throttled(4 * kSecond);
+  cluster.get_disk(3).is_stalled = true;
+  run_throttled(6 * kSecond);
+  EXPECT_THAT(list_members(0, pb::Member::RELIEVED), ElementsAre(3));
+}
+
 // Simulator seed 44669.
 TEST_F(MembershipTest, ADegradedNodeIsTheLastReserve) {
   ScriptedCluster& cluster = start_cluster();
