@@ -300,6 +300,8 @@ TEST_F(NodePoolTest, RunWithTheMostValuesSharesItsNodeOnlyWithTheForecast) {
   request.set_change_value_count(kValueCount + 1);
   EXPECT_FALSE(pool.get_worker_range(request).ok());
   request.set_change_value_count(kValueCount);
+  EXPECT_TRUE(absl::IsResourceExhausted(
+      create_pool(1, 60'000).get_worker_range(request).status()));
   EXPECT_THAT(pool.allocate_nodes(pool.get_worker_range(request).value(), 1,
                                   Sharing::kNever, kValueCount),
               SizeIs(1));
