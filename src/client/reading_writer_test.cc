@@ -269,15 +269,19 @@ TEST_F(ReadingWriterTest, AStallOfAllNodesUsesOnlyTheChainOfStandbys) {
     asked_nodes.push_back(node);
     return 0;
   };
-  const auto send_request = [&] {
-    return chain_client.send_to_primary(
+  // Destroying the request prevents further attempts. The started ones arrive.
+  const auto send_attempts = [&](std::size_t attempt_count) {
+    const std::size_t asked_count = asked_nodes.size() + attempt_count;
+    const auto retry_count = chain_client.get_retry_count() + attempt_count - 1;
+    auto request = chain_client.send_to_primary(
         1, {.method = "POST", .target = "/v1/readings"}, [](const auto&) {});
+    while (chain_client.get_retry_count() < retry_count) io_context.run_one();
+    request.reset();
+    while (asked_nodes.size() < asked_count) io_context.run_one();
   };
 
-  auto request = send_request();
-  while (asked_nodes.size() < 3) io_context.run_one();
-  request = send_request();
-  while (asked_nodes.size() < 5) io_context.run_one();
+  send_attempts(3);
+  send_attempts(2);
 
   EXPECT_EQ(asked_nodes, (std::vector{1, 5, 3, 1, 5}));
 }
@@ -373,7 +377,8 @@ TEST_F(ReadingWriterTest, AnOverloadedPrimaryIsLeftOnceItIsReplaced) {
 TEST_F(ReadingWriterTest, OverloadedPrimaryIsAskedAgainAfterRetryAfter) {
   ClusterClient unhedged_client(
       io_context, {.urls = {nodes.front().get_url(), nodes.back().get_url()},
-                   .hedge_delay = kMinute});
+                   .hedge_delay = kMinute,
+                   .standby_delay = kMinute});
   writer.emplace(unhedged_client, "test", [this](const WriteResult& result) {
     decided_count += result.readings.size();
   });
@@ -476,8 +481,9 @@ TEST(LateReadingTest, IsSentUntilItIsArchivedAndReportedOnce) {
         422,
         json{{"accepted", 0}, {"duplicates", 0}, {"refused", refused}}.dump()};
   });
-  ClusterClient client(io_context,
-                       {.urls = {node.get_url()}, .hedge_delay = kMinute});
+  ClusterClient client(io_context, {.urls = {node.get_url()},
+                                    .hedge_delay = kMinute,
+                                    .standby_delay = kMinute});
   std::vector<Time> refused_times;
   ReadingWriter writer(client, "test", [&](const WriteResult& result) {
     EXPECT_EQ(result.readings.size(), result.refusals.size());
@@ -514,8 +520,9 @@ TEST(LateReadingTest, ResendIsReportedOnceWhicheverResponsesListIt) {
     }
     return ClientResponse{422, body.dump()};
   });
-  ClusterClient client(io_context,
-                       {.urls = {node.get_url()}, .hedge_delay = kMinute});
+  ClusterClient client(io_context, {.urls = {node.get_url()},
+                                    .hedge_delay = kMinute,
+                                    .standby_delay = kMinute});
   std::vector<Time> resend_times;
   ReadingWriter writer(client, "test", [&](const WriteResult& result) {
     for (const OutgoingReading& resend : result.resends)
