@@ -10,7 +10,8 @@ from end_to_end.known_issues.plants import (
 )
 from end_to_end.plant import test_edited_history as edits
 from end_to_end.what_if.test_what_if_due_dates import create_orders
-from support.api_contract import LINE_PLANT, ApiClient
+from local_cluster import parse_time, run_twinwarp
+from support.api_contract import LINE_PLANT, SECOND, ApiClient, create_reading
 from support.browser import PAGE_SIZE
 from support.dashboard_support import (
     PANEL,
@@ -90,6 +91,25 @@ def test_trend_stays_open_at_another_time(start_node, browser):
     browser.wait_until(lambda: "This instant" not in browser.get_text(".map-heading"))
     browser.find_element("canvas[aria-label='Trend of seal.flow']")
     assert browser.get_value("[name=trend]") == "seal.flow"
+
+
+def test_trend_marks_a_silent_sensor(start_cluster, browser):
+    options = ("--initial-downtime=10m", "--lateness=1h")
+    node = start_cluster(*options, plant=LINE_PLANT, node_count=1)
+    api = ApiClient(node)
+    start_time = parse_time(api.get_json("/v1/status")["start_time"])
+    reading = create_reading("seal.flow", start_time + 90 * SECOND, 5)
+    assert api.post_readings([reading]).json["accepted"] == 1
+    run_twinwarp("cluster", "set", "--url", node.url, "--lateness", "0s")
+    node.wait_for_commit(start_time + 600 * SECOND)
+
+    open_trend(api, browser)
+    assert "No reading since" in browser.get_text(".trend")
+
+    commit_readings(api, {"seal.flow": 6})
+    browser.reload_page()
+    open_trend(api, browser)
+    assert "No reading since" not in browser.get_text(".trend")
 
 
 def test_selection_follows_a_renamed_area(start_node, browser):

@@ -15,7 +15,7 @@ def browser():
         yield result
 
 
-# Known issue: An analog sensor's trend shows no gap for a lost hold.
+# Known issue: An analog sensor's trend does not list a lost hold as unobserved.
 @expected_failure
 def test_trend_shows_the_outage_of_its_gateway(start_api, browser):
     api = start_api(LINE_PLANT, "--max-hold=1s")

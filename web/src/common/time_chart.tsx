@@ -57,6 +57,10 @@ function createDatasets(
     borderColor: color,
     backgroundColor: color,
     borderWidth: 2,
+    // A value between two gaps has no line segment.
+    pointRadius: values.map((_, index) =>
+      (values[index - 1] ?? values[index + 1] ?? null) === null ? 2 : 0,
+    ),
   };
   if (!lows || !highs) return [line];
   const bound = { borderWidth: 0, backgroundColor: `${color}30` };

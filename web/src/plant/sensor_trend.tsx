@@ -1,6 +1,10 @@
 import type { VNode } from "preact";
 import { SelectField } from "../common/controls";
-import { formatNumber, formatTimeRange } from "../common/format";
+import {
+  formatDateTime,
+  formatNumber,
+  formatTimeRange,
+} from "../common/format";
 import { ResourceView } from "../common/resource_card";
 import { type Series, TimeChart } from "../common/time_chart";
 import { encodePath } from "../data/api";
@@ -22,9 +26,15 @@ function TrendChart(props: { sensor: Sensor; trend: Trend }): VNode {
         Date.parse(from) <= Date.parse(time) &&
         Date.parse(to) > Date.parse(time) - STEP_MS,
     );
-  // A sensor that reports only changes has steps without a reading.
-  const points = trend.points.filter((x) => x.count > 0 || isUnobserved(x));
-  if (points.length === 0) return <p class="note">No reading in 8 h.</p>;
+  const firstIndex = trend.points.findIndex(
+    (point) => point.count > 0 || isUnobserved(point),
+  );
+  if (firstIndex < 0) return <p class="note">No reading in 8 h.</p>;
+  // A step without readings has null values, which interrupt the line.
+  const points = trend.points.slice(firstIndex);
+  const lastReportedPoint = points.filter(({ count }) => count > 0).at(-1);
+  // The last step is incomplete, so its reading may be yet to come.
+  const isSilent = points.slice(-2).every(({ count }) => count === 0);
   const bounds = [sensor.min, sensor.max]
     .concat(points.flatMap(({ min, max }) => [min ?? [], max ?? []].flat()))
     .filter((value) => value !== undefined);
@@ -63,6 +73,12 @@ function TrendChart(props: { sensor: Sensor; trend: Trend }): VNode {
         formatValue={formatTrendValue}
         fitsValues
       />
+      {isSilent && lastReportedPoint && (
+        <p class="note">
+          <b class="badge warning">silent</b>No reading since{" "}
+          {formatDateTime(lastReportedPoint.time)}
+        </p>
+      )}
       {trend.unobserved.slice(-MAX_LISTED_INTERVAL_COUNT).map((interval) => (
         <p class="note">
           Unobserved {formatTimeRange(interval.from, interval.to)}
