@@ -3,7 +3,7 @@
 One file for each design decision: the problem, the options with their numbers, and what failed. An entry
 describes the code of its time. The [docs](../docs) describe the present.
 
-[bugs/](bugs) has one file for each bug, or for several of one cause. See also [what their fixes cost](cost-of-fixes.md), also [on a large plant](large-plant-cost.md), and [the cases that they leave](remaining-cases.md).
+[bugs/](bugs) has one file for each bug, or for several of one cause. See also [what their fixes cost](cost-of-fixes.md), also [on a large plant](large-plant-cost.md), [the cases that they leave](remaining-cases.md), and [the promises that had been weakened](weakened-promises.md).
 
 ## Commit
 
