@@ -95,7 +95,9 @@ class HttpServerTest : public testing::Test, public RequestDispatcher {
     asio::ip::tcp::socket socket(client_context);
     socket.connect({asio::ip::address_v4::loopback(), port_});
     asio::write(socket, asio::buffer(text));
-    socket.shutdown(asio::ip::tcp::socket::shutdown_send);
+    // Fails if the server's reset has arrived already. The read reports that.
+    boost::system::error_code ignored;
+    socket.shutdown(asio::ip::tcp::socket::shutdown_send, ignored);
     std::string response;
     boost::system::error_code end_of_stream;
     asio::read(socket, asio::dynamic_buffer(response), end_of_stream);

@@ -15,7 +15,7 @@ struct LinkContext {
   boost::asio::io_context& io_context;
   const TcpNetworkOptions options;
   DiskOwners& disk_owners;
-  SuccessorTracker successors{disk_owners};
+  SuccessorTracker successors{disk_owners, options.get_successor_time};
   std::optional<boost::asio::ssl::context> tls_context;
   NetworkHandler* handler = nullptr;
   std::size_t queued_byte_total = 0;

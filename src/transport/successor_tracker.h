@@ -4,7 +4,9 @@
 
 #include <chrono>
 #include <cstdint>
+#include <functional>
 #include <map>
+#include <utility>
 
 #include "transport/network.h"
 
@@ -15,7 +17,11 @@ namespace twinwarp {
 // would otherwise keep closing each other's connections.
 class SuccessorTracker {
  public:
-  explicit SuccessorTracker(const DiskOwners& owners) : owners_(owners) {}
+  using SteadyTime = std::chrono::steady_clock::time_point;
+
+  SuccessorTracker(const DiskOwners& owners,
+                   std::function<SteadyTime()> get_time)
+      : owners_(owners), get_time_(std::move(get_time)) {}
 
   // Call for each frame from `peer`. Fails with kFailedPrecondition if a
   // successor of `disk_id` has sent one within kSuccessorTimeout.
@@ -23,14 +29,13 @@ class SuccessorTracker {
                            std::uint64_t disk_id) {
     if (owners_.is_successor(peer, disk_id)) {
       if (cluster_id == owners_.get_table().cluster_id())
-        contacts_[peer] = {disk_id, std::chrono::steady_clock::now()};
+        contacts_[peer] = {disk_id, get_time_()};
       return absl::OkStatus();
     }
     const auto contact = contacts_.find(peer);
     if (contact == contacts_.end()) return absl::OkStatus();
     if (disk_id == contact->second.disk_id ||
-        std::chrono::steady_clock::now() - contact->second.time >
-            kSuccessorTimeout) {
+        get_time_() - contact->second.time > kSuccessorTimeout) {
       contacts_.erase(contact);
       return absl::OkStatus();
     }
@@ -45,10 +50,11 @@ class SuccessorTracker {
 
   struct Contact {
     std::uint64_t disk_id = 0;
-    std::chrono::steady_clock::time_point time;
+    SteadyTime time;
   };
 
   const DiskOwners& owners_;
+  const std::function<SteadyTime()> get_time_;
   // The last frame of each node's successor.
   std::map<NodeIndex, Contact> contacts_;
 };

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <cstdint>
 #include <functional>
 #include <memory>
@@ -42,6 +43,9 @@ struct TcpNetworkOptions {
   std::optional<TlsFiles> tls;
   // For all outgoing queues together; past it, the longest queue's link fails.
   std::size_t queue_limit_bytes = std::size_t{128} << 20;
+  // The clock of the SuccessorTracker, which a test can control.
+  std::function<std::chrono::steady_clock::time_point()> get_successor_time =
+      std::chrono::steady_clock::now;
 };
 
 // A Network with one TCP connection for each pair of nodes and lane used.

@@ -203,6 +203,8 @@ TEST_F(TcpNetworkTest, AnEmptyNodeLearnsALargeTableFromAnyConnection) {
 }
 
 TEST_F(TcpNetworkTest, PrefersANewDiskToTheMemberThatItWillReplace) {
+  std::chrono::steady_clock::time_point now;
+  options.get_successor_time = [&now] { return now; };
   TestNode& receiver = start_node(0);
   receiver.network->get_disk_owners().set_member_disk(1, 0);
   TestNode& former = start_node(1);
@@ -213,6 +215,7 @@ TEST_F(TcpNetworkTest, PrefersANewDiskToTheMemberThatItWillReplace) {
   successor.network->get_disk_owners().set_local_disk(0, 7);
   successor.network->send_message(0, Lane::kLive, "successor");
   run_until([&] { return !receiver.live_messages.empty(); });
+  now += std::chrono::seconds(1);
   former.network->send_message(0, Lane::kLive, "former");
   run_until([&] {
     return receiver.live_messages.size() > 1 || !former.failed_peers.empty();
