@@ -30,6 +30,8 @@ struct FactChange {
     // The count of its discrepancies. The last is of the plant::Discrepancy
     // `number`, and involves `part`.
     kDiscrepancy,
+    // It has shipped a body with the real ID `part`. The ID's home reports it.
+    kShipment,
   };
 
   auto get_key() const {

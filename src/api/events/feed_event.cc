@@ -4,6 +4,7 @@
 #include <map>
 #include <optional>
 #include <span>
+#include <utility>
 
 #include "absl/container/flat_hash_map.h"
 #include "absl/functional/function_ref.h"
@@ -16,12 +17,22 @@ using plant::kNoObject;
 using plant::PartId;
 using Type = FeedEvent::Type;
 
+bool is_discrepancy(const FactChange& change, plant::Discrepancy discrepancy) {
+  return change.kind == FactChange::Kind::kDiscrepancy &&
+         change.number == static_cast<std::uint32_t>(discrepancy);
+}
+
 // Decomposes the hand-offs of one instant into the paths of parts. The states
 // show only where each part was before and after the instant, and how many
 // parts took each link. See journal/event-feed.md.
 class PathResolver {
  public:
-  explicit PathResolver(std::vector<FeedEvent>& events) : events_(events) {}
+  PathResolver(std::vector<FeedEvent>& events, bool is_before_version_6)
+      : events_(events), is_before_version_6_(is_before_version_6) {}
+
+  void add_manual_correction(ObjectIndex object) {
+    nodes_[object].is_manually_corrected = !is_before_version_6_;
+  }
 
   void add_change(const FactChange& change) {
     Node& node = nodes_[change.object];
@@ -70,6 +81,8 @@ class PathResolver {
     std::int64_t balance = 0;
     // Of the parts that have left it, and whose exit is still to be resolved.
     std::int64_t removal_count = 0;
+    // An inventory or a move exchanges its parts, and renames none.
+    bool is_manually_corrected = false;
   };
   struct Removal {
     ObjectIndex object = 0;
@@ -158,7 +171,7 @@ class PathResolver {
     std::int64_t exit_count = nodes_[path.back()].balance;
     for (std::size_t index = 1; index < path.size(); ++index)
       exit_count -= nodes_[path[index]].removal_count;
-    if (exit_count <= 0) return false;
+    if (exit_count <= 0 && !is_before_version_6_) return false;
     follow_path(path, removal.part);
     add_exit(path.back(), removal.part);
     return true;
@@ -191,7 +204,8 @@ class PathResolver {
 
   void resolve_replacement(const Removal& removal) {
     const Path path = find_path_to_addition(removal.object);
-    if (path.empty()) return add_exit(removal.object, removal.part);
+    if (path.empty() || nodes_[removal.object].is_manually_corrected)
+      return add_exit(removal.object, removal.part);
     follow_path(path, removal.part);
     std::vector<PartId>& parts = nodes_[path.back()].added_parts;
     add_event(Type::kCorrection, path.back(), parts.front(),
@@ -201,23 +215,75 @@ class PathResolver {
   }
 
   std::vector<FeedEvent>& events_;
+  const bool is_before_version_6_;
   std::map<ObjectIndex, Node> nodes_;
   std::vector<Removal> removals_;
   absl::flat_hash_map<std::pair<std::uint64_t, std::uint64_t>, ObjectIndex>
       destinations_;
 };
 
+// A sink's reader names or adopts a part in the instant in which it leaves, so
+// no state holds that ID. Completes the instant's events, from `first_index`
+// on.
+void name_shipped_parts(std::span<const FactChange> changes,
+                        std::size_t first_index,
+                        std::vector<FeedEvent>& events) {
+  // Of the shipments that no exit has matched, by object.
+  absl::flat_hash_map<ObjectIndex, std::vector<PartId>> shipped_ids;
+  for (const FactChange& change : changes) {
+    if (change.kind == FactChange::Kind::kShipment)
+      shipped_ids[change.object].push_back(change.part);
+  }
+  if (shipped_ids.empty()) return;
+  std::vector<std::size_t> unmatched_indexes;
+  for (std::size_t index = first_index; index < events.size(); ++index) {
+    const FeedEvent& event = events[index];
+    if (event.type == Type::kDeparted && event.number == kNoObject &&
+        event.part != PartId{} &&
+        std::erase(shipped_ids[event.object], event.part) == 0) {
+      unmatched_indexes.push_back(index);
+    }
+  }
+  for (; !unmatched_indexes.empty(); unmatched_indexes.pop_back()) {
+    const auto exit =
+        events.begin() + static_cast<std::ptrdiff_t>(unmatched_indexes.back());
+    std::vector<PartId>& ids = shipped_ids[exit->object];
+    if (ids.empty()) continue;
+    const FeedEvent rename = {
+        .type = Type::kCorrection,
+        .object = exit->object,
+        .number = FeedEvent::kReplacedId,
+        .part = ids.back(),
+        .replaced_part = std::exchange(exit->part, ids.back())};
+    events.insert(exit, rename);
+    ids.pop_back();
+  }
+  for (const FactChange& change : changes) {
+    if (!is_discrepancy(change, plant::Discrepancy::kAdopted) ||
+        std::erase(shipped_ids[change.object], change.part) == 0)
+      continue;
+    for (const Type type : {Type::kEntered, Type::kDeparted})
+      events.push_back(
+          {.type = type, .object = change.object, .part = change.part});
+  }
+}
+
 // `changes` are combined, and of one instant.
 void resolve_instant(std::span<const FactChange> changes,
-                     std::vector<FeedEvent>& events) {
+                     bool is_before_version_6, std::vector<FeedEvent>& events) {
   using enum FactChange::Kind;
   const std::size_t first_index = events.size();
-  PathResolver paths(events);
+  PathResolver paths(events, is_before_version_6);
   auto change = changes.begin();
   for (; change != changes.end() && change->kind <= kHandOff; ++change)
     paths.add_change(*change);
+  for (const FactChange& other : changes) {
+    if (is_discrepancy(other, plant::Discrepancy::kManualCorrection))
+      paths.add_manual_correction(other.object);
+  }
   paths.resolve_paths();
-  for (; change != changes.end(); ++change) {
+  if (!is_before_version_6) name_shipped_parts(changes, first_index, events);
+  for (; change != changes.end() && change->kind < kShipment; ++change) {
     if (change->kind == kStatus && change->count < 0) continue;
     events.push_back({.type = change->kind == kStatus  ? Type::kStatus
                               : change->kind == kAlarm ? Type::kAlarm
@@ -235,14 +301,15 @@ void resolve_instant(std::span<const FactChange> changes,
 
 }  // namespace
 
-std::vector<FeedEvent> resolve_events(std::vector<FactChange> changes) {
+std::vector<FeedEvent> resolve_events(std::vector<FactChange> changes,
+                                      Time version_6_time) {
   combine_fact_changes(changes);
   std::vector<FeedEvent> events;
   for (auto first = changes.begin(); first != changes.end();) {
     const auto last = std::find_if(first, changes.end(), [&](auto& change) {
       return change.time != first->time;
     });
-    resolve_instant({first, last}, events);
+    resolve_instant({first, last}, first->time <= version_6_time, events);
     first = last;
   }
   return events;

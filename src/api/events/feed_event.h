@@ -48,7 +48,9 @@ struct FeedEvent {
 
 // Returns the events in their one order. `changes` are all those of the whole
 // plant at their times. Stored cursors depend on the result, so a release must
-// not change it for history that an earlier one has committed.
-std::vector<FeedEvent> resolve_events(std::vector<FactChange> changes);
+// not change it for history that an earlier one has committed. Model
+// version 6 or later applies after `version_6_time`.
+std::vector<FeedEvent> resolve_events(std::vector<FactChange> changes,
+                                      Time version_6_time);
 
 }  // namespace twinwarp

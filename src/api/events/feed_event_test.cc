@@ -49,7 +49,7 @@ class ObservedPlant {
     std::vector<FactChange> changes;
     while (observer_.advance_toward(version_, time, changes)) {
     }
-    return resolve_events(changes);
+    return resolve_events(changes, kMinTime);
   }
 
  private:
@@ -167,16 +167,17 @@ TEST(FeedEventTest, ListsTheObjectsThatAPartPassesInZeroTime) {
                                           "departed out"));
 }
 
-TEST(FeedEventTest, RenamedPartDoesNotOvertakeTheOneThatShips) {
+// Returns the real IDs that leave a line whose one reader sights VIN0 to VIN3.
+std::vector<std::string> list_shipped_ids(const std::string& reader_object) {
   ObservedPlant plant(R"({"format": 1, "objects": [
       {"name": "in", "type": "source", "next": ["store"]},
       {"name": "store", "type": "buffer", "capacity": 5, "next": ["check"]},
       {"name": "check", "type": "station", "cycle_time": "20s", "next": ["out"]},
       {"name": "out", "type": "sink"}],
-      "sensors": [{"name": "id", "object": "check", "kind": "body_id"}]})");
-  const std::vector<std::string> ids = {"VIN0", "VIN1", "VIN2", "VIN3"};
+      "sensors": [{"name": "id", "kind": "body_id", "object": ")" +
+                      reader_object + "\"}]}");
   Time time = kTestStartTime;
-  for (const std::string& id : ids) {
+  for (const char* id : {"VIN0", "VIN1", "VIN2", "VIN3"}) {
     time += 5 * kSecond;
     plant.add_readings({{time, 0, 0, Value::from_string(id)}});
   }
@@ -188,7 +189,40 @@ TEST(FeedEventTest, RenamedPartDoesNotOvertakeTheOneThatShips) {
         shipped_ids.push_back(event.part.format_text());
     }
   }
-  EXPECT_EQ(shipped_ids, ids);
+  return shipped_ids;
+}
+
+TEST(FeedEventTest, RenamedPartDoesNotOvertakeTheOneThatShips) {
+  EXPECT_THAT(list_shipped_ids("check"),
+              testing::ElementsAre("VIN0", "VIN1", "VIN2", "VIN3"));
+}
+
+TEST(FeedEventTest, ShipsTheIdsThatTheSinksReaderSights) {
+  EXPECT_THAT(list_shipped_ids("out"),
+              testing::ElementsAre("VIN0", "VIN1", "VIN2", "VIN3"));
+}
+
+TEST(FeedEventTest, InventoryExchangesPartsExceptInEarlierHistory) {
+  using enum FactChange::Kind;
+  const plant::PartId withdrawn = plant::PartId::parse_text("VIN2").value();
+  const plant::PartId adopted = plant::PartId::parse_text("VIN3").value();
+  const std::vector<FactChange> changes = {
+      {kTestStartTime, kPart, 1, 0, withdrawn, -1},
+      {kTestStartTime, kPart, 1, 0, adopted, 1},
+      {kTestStartTime, kDiscrepancy, 1,
+       static_cast<std::uint32_t>(plant::Discrepancy::kManualCorrection)}};
+  const auto is_event = [](EventType type, plant::PartId part) {
+    return testing::AllOf(testing::Field(&FeedEvent::type, type),
+                          testing::Field(&FeedEvent::part, part));
+  };
+
+  EXPECT_THAT(resolve_events(changes, kTestStartTime - 1),
+              testing::ElementsAre(is_event(EventType::kDeparted, withdrawn),
+                                   is_event(EventType::kEntered, adopted),
+                                   is_event(EventType::kCorrection, {})));
+  EXPECT_THAT(resolve_events(changes, kTestStartTime),
+              testing::ElementsAre(is_event(EventType::kCorrection, adopted),
+                                   is_event(EventType::kCorrection, {})));
 }
 
 TEST(FeedEventTest, ConsumerOfALongBufferHasTheStateAfterEachInstant) {

@@ -74,8 +74,18 @@ void subtract_facts(std::span<const FactChange> facts,
   }
 }
 
+void add_shipments(const plant::StateView& state, Time time,
+                   std::vector<FactChange>& changes) {
+  state.visit_records<plant::DepartureRecord>([&](auto, const auto& record) {
+    if (record.time == time &&
+        record.reason == plant::DepartureReason::kShipped)
+      changes.push_back({0, Kind::kShipment, record.object, 0, record.id});
+  });
+}
+
 bool is_counter(const FactChange& change) {
-  return change.kind == Kind::kHandOff || change.kind == Kind::kDiscrepancy;
+  return change.kind == Kind::kHandOff || change.kind == Kind::kDiscrepancy ||
+         change.kind == Kind::kShipment;
 }
 
 }  // namespace
@@ -181,11 +191,12 @@ void LpObserver::add_change(const PlantVersion& plant, Time time,
   Update& update = updates_[{time, index}];
   update.has_state = true;
   update.announcements = copy_announcements(state);
-  if (has_model_state(state)) {
-    update.last_discrepancy =
-        plant::StateView(state).copy_record<plant::DiscrepancyRecord>();
-  }
   std::vector<FactChange>& difference = update.state_difference;
+  if (has_model_state(state)) {
+    const plant::StateView view(state);
+    update.last_discrepancy = view.copy_record<plant::DiscrepancyRecord>();
+    if (plant.has_gates()) add_shipments(view, time, difference);
+  }
   add_part_difference(index, former.held_parts, facts.held_parts, difference);
   subtract_facts(former.other_facts, difference);
   std::ranges::copy(facts.other_facts, std::back_inserter(difference));

@@ -17,6 +17,17 @@ constexpr Duration kMaxEventWindowLength = kMinute;
 // Fewer are resolved on the protocol thread.
 constexpr std::size_t kMinWorkerChangeCount = 512;
 
+// Returns the last instant of model version 5 or earlier, or kMinTime.
+Time find_version_6_time(const pb::Genesis& genesis) {
+  Time time = kMinTime;
+  for (VersionIndex version = 0; version <= get_newest_version(genesis) &&
+                                 get_model_version(genesis, version) < 6;
+       ++version) {
+    time = get_version_end_time(genesis, version);
+  }
+  return time;
+}
+
 // The observers at the end of the last windows of an EventFollower.
 using ObserverCache = std::map<LpIndex, std::unique_ptr<LpObserver>>;
 
@@ -203,8 +214,10 @@ void EventWindowReader::resolve_window(EventWindow window,
       length * kWindowChangeCount / (std::ssize(changes) + 1), kMillisecond,
       std::min(4 * window_length_, kMaxEventWindowLength));
   const bool is_small = changes.size() < kMinWorkerChangeCount;
-  auto resolve = [changes = std::move(changes)]() mutable {
-    return resolve_events(std::move(changes));
+  auto resolve = [changes = std::move(changes),
+                  version_6_time = find_version_6_time(
+                      context_.service.get_genesis())]() mutable {
+    return resolve_events(std::move(changes), version_6_time);
   };
   auto complete = [&context = context_, has_reservation = client_ != nullptr,
                    window = std::move(window), done = std::move(done)](
