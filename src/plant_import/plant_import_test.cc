@@ -299,5 +299,23 @@ TEST(PlantImportTest, TableAboveAnotherIsNoTitle) {
               testing::Not(IsEmpty()));
 }
 
+TEST(PlantImportTest, UnknownTableAboveAnotherIsNoTitle) {
+  const auto list_title_errors = [](const std::string& title) {
+    return list_errors({{"o", title + kObjects}});
+  };
+
+  for (const char* table :
+       {"Plant 1\nhue,weight\nwhite,1\n\n", "\nTag,Anlass\n24.12.2027,Eve\n",
+        "Plant 1\nPause,Beginn,Dauer\nLunch,12:00,30\n"}) {
+    EXPECT_THAT(list_title_errors(table),
+                ElementsAre(HasSubstr("row 2 looks like the header")));
+  }
+  for (const char* title :
+       {"Plant,Dresden\nDate,2027-01-10\n", "Plant:,Body,Hall\nBy:,Kim,IE\n",
+        "#hue,weight\nwhite,1\n", "Body shop\nGeneral,,,Times\n"}) {
+    EXPECT_THAT(list_title_errors(title), IsEmpty());
+  }
+}
+
 }  // namespace
 }  // namespace twinwarp

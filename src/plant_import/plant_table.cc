@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <span>
 
+#include "absl/strings/ascii.h"
 #include "formats/series/field_names.h"
 #include "plant/definition/names.h"
 
@@ -57,6 +58,58 @@ std::string describe_known_headers() {
   return fmt::format("the columns of {}", fmt::join(tables, ", or "));
 }
 
+bool is_known_column(std::string_view name) {
+  return std::ranges::any_of(get_table_schemas(), [&](const auto& schema) {
+    return std::ranges::any_of(schema.columns, [&](const auto& column) {
+      return matches_column(column, name);
+    });
+  });
+}
+
+// Whether `row` and the next one are a header and its values, and not a title
+// or pairs of a label and its value.
+bool is_start_of_table(const CsvHeader& row, const CsvRow& next) {
+  if (next.cells.size() < 2 || next.cells.size() > row.names.size())
+    return false;
+  bool has_column_as_value = false;
+  for (std::size_t index = 0; index < row.names.size(); ++index) {
+    const std::string& cell = row.row.cells[index];
+    if (cell.empty() || cell.ends_with(':') || cell.starts_with('#') ||
+        absl::ascii_isdigit(cell.front())) {
+      return false;
+    }
+    has_column_as_value |= index % 2 == 1 && is_known_column(row.names[index]);
+  }
+  return has_column_as_value || row.names.size() % 2 == 1 ||
+         (!next.cells[0].empty() && absl::ascii_isdigit(next.cells[0].front()));
+}
+
+// Fails if the rows above `header` have a table without a known header.
+absl::Status check_unknown_table(const TableFile& file,
+                                 const CsvHeader& header) {
+  std::optional<CsvHeader> previous;
+  const absl::StatusOr<CsvHeader> values = find_csv_header(
+      file.text,
+      [&](const CsvHeader& row) {
+        if (row.separator != header.separator ||
+            row.row.number >= header.row.number) {
+          return false;
+        }
+        if (previous && previous->row.number + 1 == row.row.number &&
+            is_start_of_table(*previous, row.row)) {
+          return true;
+        }
+        previous = row;
+        return false;
+      },
+      "");
+  if (!values.ok()) return absl::OkStatus();
+  return absl::InvalidArgumentError(fmt::format(
+      "row {} looks like the header of an unknown table above the one in row "
+      "{}; put each table in a file of its own, or start a title row with #",
+      values->row.number - 1, header.row.number));
+}
+
 // Fails if a row above `header` is the header of another table.
 absl::Status check_title_rows(const TableFile& file, const TableSchema& schema,
                               const CsvHeader& header) {
@@ -71,7 +124,7 @@ absl::Status check_title_rows(const TableFile& file, const TableSchema& schema,
         "table in a file of its own",
         other->row.number, other_schema.name, header.row.number, schema.name));
   }
-  return absl::OkStatus();
+  return check_unknown_table(file, header);
 }
 
 }  // namespace
