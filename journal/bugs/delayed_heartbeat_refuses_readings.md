@@ -14,3 +14,5 @@
   Always counting from the previous request would be exact, but takes a source with a heartbeat each second beyond a lag of 2 s.
   The first version judged only the silence at the node. An independent test sent heartbeats to 20 nodes in turn, and lost the hold without any fault (`RequestsToOtherNodesEndASilence`).
 - **Decided since.** [hold-lease.md](../hold-lease.md) has the rule and the tests that replace the remaining case.
+- **The two cases that stay** have no fix. A heartbeat that is 1.4 s late equals one of a source that sends each 1.4 s, and one that is 3 s late directly after the hold's start equals the second of a source that sends each 3 s.
+  Counting either from the previous request adds a whole interval to the lag of such sources. The reading is refused with `too_late` and archived, not lost silently.

@@ -11,3 +11,19 @@
 - **Tests.** `SourceTableTest.LostSourceThatFallsSilentAgainIsLoggedAgain` and `test_holds_again_in_the_grace_after_a_stall`.
 - **Cost.** A lost source that stays behind, and sends less often than every `max_hold`, has an outage after each request. After a stall beyond `max_hold`, commit waits for `--reconnect-grace`.
 - **Limit.** A new epoch ends that timeout, since a returning coordinator otherwise marked a source that had continued elsewhere (`SilenceFromAnEarlierEpochIsNotLogged`).
+
+## The time until that timeout
+
+After one request of a backlog, these two gateways are equal until one of them sends again, and commit passes that time meanwhile.
+
+| Gateway | Needs |
+|---|---|
+| Its link has failed again | Bad quality directly after the resend |
+| It sends the rest 3 s later, and then holds, without repeating the unchanged state | The resent value, for good |
+
+So no timeout serves both. Two designs would, and neither was built:
+
+| Design | Why not |
+|---|---|
+| The resend holds the commit point for `max_hold` | Each flap of one link would stall the plant for 10 s, which the loss of the hold is there to prevent. |
+| Bad quality follows each resend at once, and the primary stores the value a third time when the source holds | A counter's gate would close and open with each request, and a source that stays behind would never be observed again. |

@@ -11,3 +11,5 @@
   until its times are closed; see line_protocol_delayed_retry_restores_value.md.
 - **Left for [a later fix](line_protocol_drops_returning_state.md).** Without `max_disorder`, requests may be repeated in any order, so the bytes of `0`, `1`, `0` are also those of a retry.
   An event or a counter is never resent.
+- **The finder's script now exits with 1,** although history is `0, 1, 0` and the station works. It deletes its source, and expects no later reading,
+  but a close now [starts an outage](outage_counts_as_observed.md). With that mark left out, it passes.

@@ -36,3 +36,15 @@ Stored claims lack these keys, and must not refuse their own series after an upg
 | **A tool has a second claim** | The series keeps its names and its claim, and the first tool gets the sensor. |
 
 **Tests.** `EachTagExceptContextIdentifiesASeries`, `IncompleteClaimComparesOnlyItsRecordedKeys`, `ToolSeparatesSeries`, `BindingWithoutAToolAdmitsTheFirstTool`.
+
+## Two values of `host`
+
+These send `weld,host=a fault=0`, `weld,host=b fault=1`, `weld,host=a fault=0` and so on:
+
+| Sender | Needs |
+|---|---|
+| Two lines with equal station names | A refusal of `b` |
+| Two redundant Telegrafs that sample one PLC in turn, or a standby that takes over and hands back | Each value stored |
+
+Telegraf drops refused lines, and `host` is its default tag, which changes with each new container. So a refusal at the first change loses data in plain use.
+A refusal only while both hosts are active comes after the first wrong value, and with writers of changes it cannot know that. Neither was built; the warning names the field that decides.
