@@ -62,7 +62,7 @@ Only the chosen option was built.
 | Every silence of `max_hold` without a hold is an outage | Each stop of a station whose writer reports only changes would get modeled jobs. |
 | A repeated state shows a poll, and the interval is kept after its run | The first version. An independent test got marks in real stops: a writer of changes repeats `fault=0` with each job, at the takt. |
 | An overdue poll is dated when the coordinator notices it | The first version. It made an outage of the whole cluster an observed stop. It is now dated at its deadline, before an epoch's first wave. |
-| A poll may take any time below its absence | A connector that runs one shift a day would count as observed for two days after its stop. So slow polls remain a known issue. |
+| A poll may take any time below its absence | A connector that runs one shift a day would count as observed for two days after its stop. So the `DELETE` of a slow poll [states that it is one](bugs/slow_poller_gets_modeled_jobs.md). |
 | Two brief holds make a poller | The first version. It took a connector that restarts at once for one, which `HoldTest.ACloseIsLoggedAsAnOutageAlsoIfTheCoordinatorThenFails` showed. The absence must exceed the hold. |
 
 ## Limits

@@ -6,5 +6,4 @@
 - **Fix.** From the second poll on, the outage starts only when the next poll is overdue. [The design](../outage-sources.md#writers-that-poll) has the rejected options.
 - **Tests.** `CloseOutageTest.APollerHasNoOutageFromItsSecondPollOn`, `AnOverduePollIsAnOutageAlsoAfterAFailover` and `APollerThatKeepsItsHoldHasAnOutageOnlyAtItsClose`.
 - **Cost.** An entry in the register for each of up to 1,000 pollers. After its last poll, `max_hold` plus two intervals count as observed.
-- **Limit.** The time between the first two polls is modeled and unobserved, and so is that after a poll of over 2 s, or one that closes twice.
-  Those equal a connector that runs briefly or restarts, and then stops for good. A known issue has them.
+- **Limit.** The time between the first two polls is modeled and unobserved. [A later fix](slow_poller_gets_modeled_jobs.md) covers slow polls, and those that close twice.

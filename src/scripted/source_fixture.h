@@ -26,9 +26,11 @@ class SourceFixture : public ClusterFixture {
     return "";
   }
 
-  absl::Status close_source(const std::string& source = "gateway") {
+  absl::Status close_source(const std::string& source = "gateway",
+                            bool is_poll = false) {
     return run_command([&](StatusCallback done) {
-      get_cluster().get_service(2).close_source(source, std::move(done));
+      get_cluster().get_service(2).close_source(source, std::move(done),
+                                                absl::OkStatus, {}, is_poll);
     });
   }
 };

@@ -287,8 +287,7 @@ void HoldManager::apply_pending_closes() {
     const Time watermark = sources_.get_watermark(source);
     const bool is_behind =
         watermark != kMinTime && watermark < record.time() - kCurrentSourceLag;
-    const Duration hold_duration =
-        is_behind ? kMaxTime : sources_.get_hold_duration(source, now);
+    const Duration hold_duration = sources_.get_hold_duration(source, now);
     const bool is_removed = sources_.close_source(source, source_version, now);
     if (is_removed) removed_sources.push_back(source);
     pb::SourceLoss& loss = *record.mutable_loss();
@@ -301,8 +300,11 @@ void HoldManager::apply_pending_closes() {
     loss.set_watermark(
         std::max(is_behind ? watermark : record.time(), commit_time));
     const std::optional<pb::Poller> poller =
-        create_poller(proposer_.get_state(), loss, hold_duration,
-                      get_max_hold(context_.get_settings(), source));
+        is_behind
+            ? std::nullopt
+            : create_poller(proposer_.get_state(), loss, request.is_poll(),
+                            hold_duration,
+                            get_max_hold(context_.get_settings(), source));
     if (poller) pollers.push_back(*poller);
     if (poller && poller->has_deadline()) {
       record.clear_loss();

@@ -1,6 +1,8 @@
 #include "sources/poller_table.h"
 
 #include <algorithm>
+#include <cstdint>
+#include <functional>
 #include <string>
 
 #include "sources/source_table.h"
@@ -8,8 +10,31 @@
 namespace twinwarp {
 namespace {
 
-// Two brief holds that are further apart are unrelated.
+// Two polls that are further apart are unrelated.
 constexpr Duration kMaxPollInterval = 2 * kHour;
+// Bounds the holds of one poll, and the polls for which an outage is
+// remembered.
+constexpr int kMaxAbsenceCount = 16;
+// A shorter absence lies between two holds of one poll.
+constexpr Duration kMinPollAbsence = 500 * kMillisecond;
+
+// Returns the longest absence that has recurred within a quarter, or else the
+// shortest. So neither an outage nor a pause within a poll is the interval.
+Duration compute_expected_absence(const pb::Poller& poller) {
+  std::vector<Duration> absences;
+  for (const std::uint32_t milliseconds : poller.absence_milliseconds()) {
+    if (milliseconds * kMillisecond >= kMinPollAbsence)
+      absences.push_back(milliseconds * kMillisecond);
+  }
+  if (absences.empty())
+    return *poller.absence_milliseconds().rbegin() * kMillisecond;
+  std::ranges::sort(absences, std::greater());
+  const auto recurring = std::ranges::adjacent_find(
+      absences, [](Duration longer, Duration shorter) {
+        return longer - shorter <= longer / 4;
+      });
+  return recurring == absences.end() ? absences.back() : *recurring;
+}
 
 bool is_overdue(const pb::Poller& poller, Time now) {
   return poller.has_deadline() && poller.deadline() <= now;
@@ -26,19 +51,30 @@ void erase_pollers(pb::ControlState& state, Predicate should_erase) {
 
 std::optional<pb::Poller> create_poller(const pb::ControlState& state,
                                         const pb::SourceLoss& close,
-                                        Duration hold_duration,
+                                        bool is_poll, Duration hold_duration,
                                         Duration max_hold) {
-  if (hold_duration >= kCurrentSourceLag) return std::nullopt;
+  if (!is_poll && hold_duration >= kCurrentSourceLag) return std::nullopt;
   pb::Poller poller;
   *poller.mutable_close() = close;
-  for (const pb::Poller& last : state.pollers()) {
-    if (last.close().source() != close.source()) continue;
-    const Duration interval = close.watermark() - last.close().watermark();
-    // Unlike a connector that restarts, a poller is mostly absent.
-    if (interval > 2 * hold_duration && interval <= kMaxPollInterval) {
-      poller.set_deadline(close.watermark() +
-                          compute_poll_timeout(interval, max_hold));
-    }
+  const auto last =
+      std::ranges::find_if(state.pollers(), [&close](const pb::Poller& other) {
+        return other.close().source() == close.source();
+      });
+  if (last == state.pollers().end()) return poller;
+  const Duration interval = close.watermark() - last->close().watermark();
+  if (interval > kMaxPollInterval) return poller;
+  const Duration absence =
+      interval - (hold_duration == kMaxTime ? 0 : hold_duration);
+  auto& absences = *poller.mutable_absence_milliseconds();
+  absences = last->absence_milliseconds();
+  if (absences.size() >= kMaxAbsenceCount) absences.erase(absences.begin());
+  absences.Add(static_cast<std::uint32_t>(std::max<Duration>(absence, 0) /
+                                          kMillisecond));
+  const Duration expected_absence = compute_expected_absence(poller);
+  // Unlike a connector that restarts, a poller is mostly absent.
+  if (is_poll || expected_absence > hold_duration) {
+    poller.set_deadline(close.watermark() +
+                        compute_poll_timeout(expected_absence, max_hold));
   }
   return poller;
 }
@@ -71,15 +107,15 @@ bool has_overdue_poller(const pb::ControlState& state, Time now) {
 std::vector<pb::SourceLoss> take_overdue_closes(Time now,
                                                 pb::ControlState& state) {
   std::vector<pb::SourceLoss> closes;
-  erase_pollers(state, [&](const pb::Poller& poller) {
-    if (!is_overdue(poller, now)) return false;
+  for (pb::Poller& poller : *state.mutable_pollers()) {
+    if (!is_overdue(poller, now)) continue;
     pb::SourceLoss& loss = closes.emplace_back(poller.close());
     loss.set_watermark(poller.deadline());
     // The primaries log an expiry at once, before the next poll can withdraw
     // it.
     loss.set_is_close(false);
-    return true;
-  });
+    poller.clear_deadline();
+  }
   return closes;
 }
 

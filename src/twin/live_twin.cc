@@ -133,10 +133,11 @@ void LiveTwin::submit_readings(IngestBatch batch, Callback<IngestResult> done) {
 
 void LiveTwin::close_source(std::string source, StatusCallback done,
                             RequestCheck check_awaited,
-                            const std::set<std::string>& areas) {
+                            const std::set<std::string>& areas, bool is_poll) {
   source_reports_.forget_source(source);
   pb::CloseSourceRequest request;
   request.set_source(std::move(source));
+  request.set_is_poll(is_poll);
   request.mutable_areas()->mutable_names()->Add(areas.begin(), areas.end());
   send_fenced_request<pb::Empty>(
       context_.tasks, context_.create_request_schedule(),

@@ -80,7 +80,7 @@ class LiveTwin : public TwinService {
   MemoryAccount& get_memory_account() override { return state_.memory; }
   void close_source(std::string source, StatusCallback done,
                     RequestCheck check_awaited,
-                    const std::set<std::string>& areas) override;
+                    const std::set<std::string>& areas, bool is_poll) override;
   void get_commit_point(Callback<Time> done) override;
   void confirm_epoch(std::uint64_t epoch, StatusCallback done) override {
     commit_reader_.confirm_epoch(epoch, std::move(done));

@@ -127,9 +127,11 @@ class TwinService {
   // not take.
   virtual void report_refusal(const std::string& source) = 0;
   // `areas` are those of the request's token; see sources/hold_owners.h.
+  // For `is_poll`, see sources/poller_table.h.
   virtual void close_source(std::string source, StatusCallback done,
                             RequestCheck check_awaited = absl::OkStatus,
-                            const std::set<std::string>& areas = {}) = 0;
+                            const std::set<std::string>& areas = {},
+                            bool is_poll = false) = 0;
 
   // Linearizable. Succeeds only if this node has every switch and every change
   // of the settings that was acknowledged before the call.

@@ -5,6 +5,7 @@
 #include "api/ingest/readings_parser.h"
 #include "api/routes.h"
 #include "formats/inflate.h"
+#include "http/access_control.h"
 #include "http/request_parsing.h"
 
 namespace twinwarp {
@@ -89,6 +90,12 @@ absl::Status post_readings(ApiContext& context, HttpRequest& request,
 absl::Status delete_source(ApiContext& context, HttpRequest& request,
                            const Responder& responder) {
   TWINWARP_RETURN_IF_ERROR(validate_source_name(request.path_parameter));
+  const std::string_view poll_header =
+      request.find_header("twinwarp-poll").value_or("false");
+  if (poll_header != "true" && poll_header != "false") {
+    return absl::InvalidArgumentError(fmt::format(
+        "Twinwarp-Poll={} must be true or false", quote_text(poll_header)));
+  }
   context.service.close_source(
       request.path_parameter,
       [responder](const absl::Status& status) {
@@ -96,7 +103,8 @@ absl::Status delete_source(ApiContext& context, HttpRequest& request,
                                             : create_error_response(status));
       },
       responder.get_client()->check_awaited,
-      request.token ? request.token->areas : std::set<std::string>());
+      request.token ? request.token->areas : std::set<std::string>(),
+      poll_header == "true");
   return absl::OkStatus();
 }
 

@@ -20,15 +20,21 @@ class CloseOutageTest : public SourceFixture {
     get_cluster().run_for(kSecond);
   }
 
-  // Holds, sends one reading, closes the source, and lets `interval` pass.
-  void poll_gate(Duration interval) {
+  // Holds, sends one reading, closes the source after `hold_duration`, and lets
+  // `absence` pass.
+  void poll_gate(Duration absence, Duration hold_duration = 0,
+                 bool is_poll = false) {
     const Time time = get_cluster().get_time();
     EXPECT_TRUE(write_batch(2, {.source = "gateway",
                                 .watermark = time - 1,
                                 .readings = {{time, kGateSensor}}})
                     .ok());
-    EXPECT_TRUE(close_source().ok());
-    get_cluster().run_for(interval);
+    for (Duration held = 0; held < hold_duration; held += kSecond) {
+      get_cluster().run_for(kSecond);
+      send_heartbeat();
+    }
+    EXPECT_TRUE(close_source("gateway", is_poll).ok());
+    get_cluster().run_for(absence);
   }
 
   // Sends ten readings without a hold, whose values differ by `increase`.
@@ -160,6 +166,54 @@ TEST_F(CloseOutageTest, APollerHasNoOutageFromItsSecondPollOn) {
   for (int count = 0; count < 3; ++count) poll_gate(15 * kSecond);
   EXPECT_THAT(list_outage_flags(),
               ElementsAre(kValue, kOutage, kValue, kValue));
+}
+
+TEST_F(CloseOutageTest, AStatedPollMayLastLongerThanItsTimeout) {
+  ScriptedCluster& cluster = start_cluster();
+  for (int count = 0; count < 4; ++count)
+    poll_gate(2 * kSecond, 20 * kSecond, /*is_poll=*/true);
+  EXPECT_THAT(list_outage_flags(),
+              ElementsAre(kValue, kOutage, kValue, kValue, kValue));
+  cluster.run_for(13 * kSecond);
+  EXPECT_TRUE(has_outage());
+}
+
+TEST_F(CloseOutageTest, ALongHoldIsNoPollUnlessItsCloseStatesThat) {
+  start_cluster();
+  for (int count = 0; count < 2; ++count) poll_gate(15 * kSecond, 3 * kSecond);
+  EXPECT_THAT(list_outage_flags(),
+              ElementsAre(kValue, kOutage, kValue, kOutage));
+}
+
+TEST_F(CloseOutageTest, APollOfSeveralHoldsHasNoOutageOnceItsIntervalRecurs) {
+  start_cluster();
+  const auto send_two_polls = [this] {
+    for (int index = 1; index <= 16; ++index)
+      poll_gate(index % 8 == 0 ? 30 * kSecond : kSecond);
+    return std::ranges::count(list_outage_flags(), kOutage);
+  };
+  const auto outage_count = send_two_polls();
+  EXPECT_EQ(send_two_polls(), outage_count);
+}
+
+TEST_F(CloseOutageTest, APollOfConsecutiveHoldsHasNoOutageFromItsSecondOn) {
+  start_cluster();
+  const auto send_poll = [this] {
+    for (int index = 1; index <= 16; ++index)
+      poll_gate(index == 16 ? 30 * kSecond : kSecond / 10);
+    return std::ranges::count(list_outage_flags(), kOutage);
+  };
+  const auto outage_count = send_poll();
+  EXPECT_EQ(send_poll(), outage_count);
+}
+
+TEST_F(CloseOutageTest, APollersOutagesDoNotExtendItsTimeout) {
+  start_cluster();
+  for (const Duration absence : {80 * kSecond, 40 * kSecond, 15 * kSecond}) {
+    for (int count = 0; count < 2; ++count) poll_gate(kSecond);
+    poll_gate(absence);
+    EXPECT_TRUE(has_outage());
+  }
 }
 
 TEST_F(CloseOutageTest, AnOverduePollIsAnOutageAlsoAfterAFailover) {

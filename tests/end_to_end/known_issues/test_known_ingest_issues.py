@@ -18,7 +18,6 @@ from support.known_issues import (
     expected_failure,
     timing_dependent_failure,
 )
-from twinwarp import Client, Writer
 
 LINE = create_line(create_station("weld", "100ms"))
 
@@ -26,24 +25,6 @@ LINE = create_line(create_station("weld", "100ms"))
 def get_weld_kpis(api, start, end):
     api.cluster.wait_for_commit(end)
     return api.get_json("/v1/kpis", object="weld", from_=start, to=end)["object"]
-
-
-# Known issue: Slow or double polls that close their source get modeled jobs.
-@timing_dependent_failure
-def test_stopped_station_has_no_job_between_double_polls(start_api):
-    api = start_api(create_plant(LINE, "weld.counter"))
-    poll_times = []
-    for _ in range(3):
-        poll_times.append(time.time_ns())
-        for _ in range(2):
-            with Writer(Client(api.cluster.url), source="poller") as writer:
-                writer.write("weld.counter", 7)
-                time.sleep(0.2)
-        api.cluster.wait_for_commit(time.time_ns() + SECOND // 2)
-
-    kpis = get_weld_kpis(api, poll_times[1], poll_times[2])
-
-    check_promise(kpis["job_count"] == 0, kpis)
 
 
 # Known issue: A writer without a hold that stops counts as observed for a while.
