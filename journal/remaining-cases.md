@@ -13,9 +13,7 @@ The fixes of version 6 added further cases, which their authors read from the co
 | A hold that ends within about 250 ms after a node has become a primary can leave a sensor unmarked, or mark it for its former source | [crash_loses_gate_binding](bugs/crash_loses_gate_binding.md) |
 | A sensor that another source still feeds can get an outage: if an epoch begins between a `DELETE` and its commit, at the clean stop of a redundant connector, at any expiry after an upgrade until it reports, or if an area token holds under its writer's name | [outage-sources](outage-sources.md) |
 | After a power loss of the bridge's machine without `--will-topic`, the death of a QoS 0 or Sparkplug sensor that is no KPI sensor can be dropped | [mqtt_publishers_and_restarts](bugs/mqtt_publishers_and_restarts.md) |
-| An OPC UA bridge that is killed after it has stored values, but before its first watermark, starts no outage | [opcua_outage_without_hold](bugs/opcua_outage_without_hold.md) |
 | An OPC UA backlog in one message that takes over `max_hold` + 7 s can cost the hold | [opcua_reconnects_and_gaps](bugs/opcua_reconnects_and_gaps.md) |
-| A table with an unknown header above another one passes for title rows | [table_cells_are_misread](bugs/table_cells_are_misread.md) |
 | `feed` misses a resend or correction whose response is lost, if it is sealed and the primary restarts before the retry | [feed_misses_resends_of_late_readings](bugs/feed_misses_resends_of_late_readings.md) |
 | An edit within 64 jobs of the upgrade to version 6 keeps a line's outdated cycle factor | [estimates_outlive_their_origin](bugs/estimates_outlive_their_origin.md) |
 | Repeated overloads can exceed `memory_budget`, since queries, repairs, backups and the log hold a whole compressed segment or tail | [overload_exceeds_memory](bugs/overload_exceeds_memory.md) |
@@ -38,7 +36,7 @@ whose tests show only some of them.
 
 | Reason | Examples |
 |---|---|
-| A fault costs only time, or an explicit error | A relieved node slows a catch-up (`starved_node_is_not_relieved`). `plant apply` needs a node with a link to the coordinator (`cut_between_router_and_primary`). A read-only disk counts as absent (`full_disk_blocks_cold_start`). A value file that is unreadable for 12 s is copied again (`transient_read_error_erases_segments`). A column `SpeedQuality` with scores fails a historian file until it is ignored by name. The Python `Writer` does not split a request after a proxy's 413. |
+| A fault costs only time, or an explicit error | A relieved node slows a catch-up (`starved_node_is_not_relieved`). `plant apply` needs a node with a link to the coordinator (`cut_between_router_and_primary`). A read-only disk counts as absent (`full_disk_blocks_cold_start`). A value file that is unreadable for 12 s is copied again (`transient_read_error_erases_segments`). A column `SpeedQuality` with scores fails a historian file until it is ignored by name. |
 | The outcome of a request without a response is unknown | `unfenced_requests`, `timed_out_declaration_is_chosen`, `command_failures`, `paused_request_advances_new_hold` |
 | It is beyond the fault model | A clone with its memory (`replaced_voter_splits_cluster`); a third wrong clock (`corrected_clock_jump_commits_future`) |
 | The input has its documented meaning | A lone `quality=64`, a counter's jump below the limit, a gate that stays released until its next reading, a compressed body without `Twinwarp-Source`, a Python thread that pauses and then writes old readings |

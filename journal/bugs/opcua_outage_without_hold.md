@@ -12,4 +12,4 @@
   A hold from the start does not cover a watermark that is never current.
 - **Test.** `test_server_that_is_lost_before_the_first_watermark_is_an_outage`.
 - **Cost.** One or two requests for each lost connection. If `max_hold` is below the bridge's timeout of about 3 s, status then omits the source for 10 s, and lists it as `behind` instead of `expired`.
-- **Limit.** A bridge that is killed before its first watermark is a writer without a hold. [A later kill is logged](expired_source_hides_second_outage.md).
+- **Limit.** A killed bridge deletes nothing. [Fixed since](opcua_kill_before_hold.md).

@@ -405,9 +405,13 @@ class Client:
     def get_forecast(self) -> dict[str, Any]:
         return self._request_json("GET", "/v1/forecast")
 
-    def close_source(self, source: str) -> None:
-        """Stops `source` from holding the commit point."""
-        self._request_json("DELETE", _build_target("sources", source))
+    def close_source(self, source: str, *, is_poll: bool = False) -> None:
+        """Stops `source` from holding the commit point.
+
+        `is_poll` states that the hold was one of repeated polls.
+        """
+        headers = {"Twinwarp-Poll": "true"} if is_poll else None
+        self._request_json("DELETE", _build_target("sources", source), headers=headers)
 
     def add_token(self, name: str, role: str, areas: Sequence[str] = ()) -> str:
         """Returns the new token. The cluster stores only its hash."""
@@ -436,12 +440,19 @@ class Client:
         target = _build_target("audit", from_=start, to=end)
         return _iterate_json_lines(self._open_stream(target, self.timeout))
 
-    def _request_json(self, method: str, target: str, body: Any = None) -> Any:
+    def _request_json(
+        self,
+        method: str,
+        target: str,
+        body: Any = None,
+        headers: Optional[dict[str, str]] = None,
+    ) -> Any:
         response = self.transport.send_until_decided(
             method,
             target,
             None if body is None else _encode_json(body),
             timeout=self.timeout,
             attempt_timeout=_ATTEMPT_TIMEOUT_SECONDS,
+            headers=headers,
         )
         return json.loads(response.data) if response.data else None

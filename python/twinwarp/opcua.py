@@ -118,6 +118,7 @@ def run_bridge(options: argparse.Namespace) -> None:
         flush_interval=min(options.publishing_interval, _MAX_FLUSH_INTERVAL_SECONDS),
         on_refusal=record_refusal,
         follows_clock=False,
+        is_poll=False,
     ) as writer:
         bridge = OpcUaBridge(
             partial(create_server_client, options),

@@ -112,6 +112,8 @@ class OpcUaBridge:
         self._store_worker = WorkerPool(1)
         self._has_subscribed = False
         self._has_transferred = False
+        # The highest result of Writer.hold_at_commit_point.
+        self._hold_start_time = 0
         # The recorder's value_count at the last _report_outage.
         self._reported_value_count = 0
         # Whether the subscription is to be replaced once it is drained.
@@ -153,7 +155,8 @@ class OpcUaBridge:
         The outage of a source that is behind starts at its watermark, not its close.
         """
         self._writer.set_complete_time(self._progress.complete_time)
-        watermark = self._progress.complete_time - self._disorder_nanoseconds
+        complete_time = max(self._progress.complete_time, self._hold_start_time)
+        watermark = complete_time - self._disorder_nanoseconds
         watermark_age = max(time.time() - watermark / 1e9, 0)
         time.sleep(max(_BEHIND_SECONDS - watermark_age, 0))
 
@@ -180,6 +183,16 @@ class OpcUaBridge:
             if self._writer.fetch_is_holding():
                 return
         self._progress.needs_current_values, self._refresh = True, None
+
+    def _start_hold(self) -> None:
+        """Precedes a connection's values, so that a kill after them is an outage."""
+        while True:
+            try:
+                start_time = self._writer.hold_at_commit_point()
+                self._hold_start_time = max(self._hold_start_time, start_time)
+                return
+            except UnavailableError as error:
+                _LOGGER.warning("waiting for the cluster: %s", error)
 
     def _report_outage(self) -> None:
         """Requires: the connection has ended, and its values are stored.
@@ -319,6 +332,7 @@ class OpcUaBridge:
         # The server's time when it last had no notification left.
         drain_time = 0
         self._refresh = None
+        may_lack_hold = self._progress.needs_current_values
         while not (self._is_subscription_outdated and self._progress.complete_time):
             backlog_seconds = time.monotonic() - self._drain_clock_time
             has_backlog = backlog_seconds * 1e9 > round_nanoseconds
@@ -347,6 +361,9 @@ class OpcUaBridge:
                 )
                 continue
             messages = await self._collect_messages(client, result, timeout)
+            if messages and may_lack_hold:
+                await self._run_in_worker(client, subscription, self._start_hold)
+                may_lack_hold = False
             last_time = max(drain_time, self._progress.complete_time) or server_time
             stored_numbers = await self._run_in_worker(
                 client,

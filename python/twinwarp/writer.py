@@ -14,7 +14,7 @@ from urllib.parse import quote
 
 from twinwarp.backlog import BacklogTracker
 from twinwarp.client import Client
-from twinwarp.errors import TwinwarpError, UnavailableError
+from twinwarp.errors import ApiError, TwinwarpError, UnavailableError
 from twinwarp.hedging import HedgedSender
 from twinwarp.model import (
     Instant,
@@ -39,6 +39,8 @@ _ROUTING_INTERVAL_SECONDS = 10.0
 _ARCHIVE_RETRY_SECONDS = 1.0
 # After a smaller backward step of the clock, default times stay ascending.
 _MIN_CLOCK_STEP_NANOSECONDS = 10**9
+# A writer that samples one sensor for longer is a stream, not a poll.
+_MAX_SAMPLE_NANOSECONDS = 2 * 10**9
 _encode_json = json.JSONEncoder(ensure_ascii=False, separators=(",", ":")).encode
 
 
@@ -99,6 +101,10 @@ class Writer:
     If the newest reading of a state, such as a fault, is refused as late, the
     cluster stores its value after the commit point, unless `resend_late` is false.
     A late reading counts as refused once it is in the cluster's late archive.
+
+    With `is_poll`, close() states that this writer was one of repeated polls, between
+    which its sensors have no outage. By default it is one unless it has written a
+    sensor again after more than 2 s.
     """
 
     MAX_KEPT_REFUSAL_COUNT = 1000
@@ -114,6 +120,7 @@ class Writer:
         on_refusal: Optional[Callable[[Refusal], None]] = None,
         resend_late: bool = True,
         follows_clock: bool = True,
+        is_poll: Optional[bool] = None,
     ) -> None:
         if flush_interval <= 0 or (max_disorder or 0) < 0 or max_pending_count < 1:
             raise ValueError(
@@ -137,6 +144,8 @@ class Writer:
         self._routing_time = monotonic()
         self._routing_refresh: Optional[Future[None]] = None
         self._main_url: Optional[str] = None
+        # Is lowered after a proxy's 413.
+        self._max_request_size = _MAX_REQUEST_SIZE
         self._commit_point = 0
         self._watermark = 0
         self._decided_watermark = 0
@@ -164,6 +173,9 @@ class Writer:
         self._flushed_count = 0
         self._backlogs = BacklogTracker()
         self._last_readings: dict[str, Reading] = {}
+        self._is_poll = is_poll
+        # Only while _is_poll is None.
+        self._first_write_times: dict[str, int] = {}
         self._last_default_time = 0
         self._refusals = RefusalLog(self.MAX_KEPT_REFUSAL_COUNT)
         self._error: Optional[BaseException] = None
@@ -224,6 +236,10 @@ class Writer:
             is_repeat = reading == last_reading
             self._buffer.append(_create_entry(reading, is_repeat))
             self._last_readings[sensor] = reading
+            if self._is_poll is None:
+                first_time = self._first_write_times.setdefault(sensor, now)
+                if now - first_time > _MAX_SAMPLE_NANOSECONDS:
+                    self._is_poll, self._first_write_times = False, {}
             if not is_repeat:
                 self._backlogs.record_reading(time, now)
             self._refusals.register_thread()
@@ -243,6 +259,29 @@ class Writer:
         with self._condition:
             self._complete_time = convert_to_nanoseconds(instant)
             self._is_catching_up = is_catching_up
+
+    def hold_at_commit_point(self) -> int:
+        """Sends the commit point as a watermark, and returns that complete time.
+
+        The cluster logs the silence of a source only if it holds or has lost its hold.
+        For such a source, this does nothing and returns 0.
+        """
+        status = self._client.get_status()
+        if self._max_disorder is None or any(
+            source["name"] == self._source
+            and (source["holding"] or source["state"] == "expired")
+            for source in status["sources"]
+        ):
+            return 0
+        watermark = parse_time(status["commit_point"])
+        complete_time = watermark + round(self._max_disorder * 1e9) + 1
+        with self._condition:
+            self._complete_time = max(self._complete_time, complete_time)
+            self._condition.wait_for(
+                lambda: self._decided_watermark >= watermark or self._error,
+                self._client.timeout,
+            )
+        return complete_time
 
     def fetch_is_holding(self) -> bool:
         """Returns whether the cluster lists this source as holding the commit point."""
@@ -312,7 +351,7 @@ class Writer:
                     f"a heartbeat of source={self._source!r} is undecided after "
                     f"timeout={self._client.timeout}s"
                 )
-            self._client.close_source(self._source)
+            self._client.close_source(self._source, is_poll=self._is_poll is not False)
             self._is_holding = False
         self.flush()
 
@@ -527,7 +566,9 @@ class Writer:
             if url != self._main_url and len(groups[url]) < _MIN_DIRECT_REQUEST_SIZE:
                 groups[self._main_url] += groups.pop(url)
         max_entry_bytes = max((len(entry.encoded) for entry in entries), default=1)
-        request_size = min(_MAX_REQUEST_SIZE, _MAX_REQUEST_BYTES // max_entry_bytes)
+        request_size = min(
+            self._max_request_size, _MAX_REQUEST_BYTES // max_entry_bytes
+        )
         return [
             (group[start : start + request_size], url)
             for url, group in groups.items()
@@ -549,13 +590,23 @@ class Writer:
             }
         )
         readings = b",".join(entry.encoded for entry in entries)
-        response = self._sender.post_until_decided(
-            "/v1/readings",
-            b'%s,"readings":[%s]}' % (header[:-1].encode(), readings),
-            self._create_flow_headers(entries, watermark),
-            (url, self._routing.standby_urls.get(url)),
-            timeout,
-        )
+        try:
+            response = self._sender.post_until_decided(
+                "/v1/readings",
+                b'%s,"readings":[%s]}' % (header[:-1].encode(), readings),
+                self._create_flow_headers(entries, watermark),
+                (url, self._routing.standby_urls.get(url)),
+                timeout,
+            )
+        except ApiError as error:
+            if error.status != 413 or len(entries) < 2:
+                raise
+            half_count = (len(entries) + 1) // 2
+            self._max_request_size = min(self._max_request_size, half_count)
+            first_refusals = self._send_request(entries[:half_count], url)
+            return first_refusals + self._send_request(
+                entries[half_count:], url, watermark
+            )
         if watermark is not None:
             self._decided_watermark = watermark
         epoch = int(response.headers.get("Twinwarp-Epoch", self._routing.epoch))

@@ -5,7 +5,14 @@ import time
 import pytest
 
 from local_cluster import parse_time, wait_until
-from support.api_contract import MILLISECOND, SECOND, ApiClient, create_reading
+from support.api_contract import (
+    MILLISECOND,
+    SECOND,
+    ApiClient,
+    check_error,
+    create_reading,
+)
+from twinwarp import Client, Writer
 
 PLANT = {
     "format": 1,
@@ -74,6 +81,21 @@ def test_writer_that_stops_polling_is_marked(api):
     wait_until(send_polls)
     mark_time = parse_time(wait_for_mark(api, "glue.counter")["time"])
     assert get_observed_share(api, "glue", mark_time) == 0
+
+
+def test_second_slow_poll_of_a_writer_starts_no_outage(start_cluster):
+    api = ApiClient(start_cluster("--max-hold=1h", plant=PLANT, node_count=1))
+    for _ in range(2):
+        with Writer(Client(api.cluster.url), "poller") as writer:
+            writer.write("glue.counter", 7)
+            time.sleep(2.1)
+        api.cluster.wait_for_commit(time.time_ns() + SECOND // 2)
+
+    readings = api.export_readings(sensor="glue.counter")
+    assert [reading["value"] for reading in readings] == [7, None, 7]
+    headers = {"Twinwarp-Poll": "yes"}
+    response = api.send_request("DELETE", "/v1/sources/poller", headers=headers)
+    check_error(response, 400, "invalid", "Twinwarp-Poll")
 
 
 def test_trend_lists_resent_bad_quality_after_a_resent_value(api):

@@ -33,8 +33,10 @@ class MockHandler(BaseHTTPRequestHandler):
         node = self.server
         if status := node.intercept_request(self.command, self.path):
             return self.send_json(status, {})
-        if len(body) > 16 << 20:
+        if len(body) > node.catalog.get("max_body_bytes", 16 << 20):
             return self.send_json(413, {})
+        if self.command == "DELETE":
+            node.poll_headers.append(self.headers.get("Twinwarp-Poll"))
         if self.command != "POST":
             return self.send_json(200, node.catalog)
         request = json.loads(body)
@@ -62,10 +64,11 @@ def nodes():
     servers = [ThreadingHTTPServer(("127.0.0.1", 0), MockHandler) for _ in range(3)]
     catalog = {"sensors": [{"name": "s", "lp": 0}], "nodes": []}
     catalog |= {"epoch": 1, "lp_primaries": [0], "lp_standbys": [2]}
-    requests = []
+    requests, poll_headers = [], []
     for index, server in enumerate(servers):
         server.url = f"http://127.0.0.1:{server.server_port}"
         server.catalog, server.requests = catalog, requests
+        server.poll_headers = poll_headers
         server.intercept_request = lambda method, path: None
         server.is_resumed = threading.Event()
         catalog["nodes"].append({"index": index, "url": server.url, "state": "active"})
@@ -104,6 +107,44 @@ def wait_for_next_round(nodes):
     request_count = len(nodes[0].requests)
     wait_until(lambda: len(nodes[0].requests) >= request_count + 2)
     return nodes[0].requests[-1]["watermark"]
+
+
+def test_writer_splits_a_request_after_413(nodes):
+    nodes[0].catalog["max_body_bytes"] = 1000
+    refusals = []
+    start = time.time_ns() - SECOND
+    options = {"flush_interval": 3600, "on_refusal": refusals.append}
+    with create_writer(nodes, **options) as writer:
+        written = [
+            writer.write("s", "invalid" if index % 40 == 39 else index, start + index)
+            for index in range(100)
+        ]
+        writer.flush()
+
+    assert [refusal.reading for refusal in refusals] == [written[39], written[79]]
+    # A hedged request may arrive twice.
+    missing_times = {reading.time for reading in written}
+    for request in nodes[0].requests[1:]:
+        missing_times -= {reading["time"] for reading in request["readings"]}
+        assert not (request["readings"] and request["watermark"] and missing_times)
+    assert not missing_times
+
+
+@pytest.mark.parametrize(
+    "is_poll, second_sensor, expected_header",
+    [(None, "t", "true"), (None, "s", None), (True, "s", "true"), (False, "t", None)],
+)
+def test_close_states_whether_the_writer_was_a_poll(
+    nodes, monkeypatch, is_poll, second_sensor, expected_header
+):
+    with create_writer(nodes, is_poll=is_poll) as writer:
+        writer.write("s", 1)
+        monkeypatch.setattr(
+            "twinwarp.writer.time_ns", lambda: time.time_ns() + 3 * SECOND
+        )
+        writer.write(second_sensor, 2)
+
+    assert set(nodes[0].poll_headers) == {expected_header}
 
 
 def test_writer_sends_a_backlog_after_the_main_thread_has_returned(nodes):
