@@ -25,6 +25,9 @@ absl::Status check_format_version(std::string_view subject,
 
 inline constexpr const char* kOneNodeWarning =
     "a one-node cluster tolerates no loss";
+// `cluster wait` and `drain` wait while the status has it.
+inline constexpr const char* kPrimaryReturnWarning =
+    "some LPs have yet to return to their preferred primaries";
 
 inline pb::Settings get_default_settings() {
   pb::Settings settings;

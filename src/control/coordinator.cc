@@ -63,9 +63,7 @@ Coordinator::Coordinator(const NodeContext& context, CoordinatorState& state,
             activate_settings(context_, proposer_,
                               [this] { finish_election(); });
           },
-          std::move(handover.ballot)) {
-  clock_.reset_bound();
-}
+          std::move(handover.ballot)) {}
 
 Coordinator::Handover Coordinator::create_handover() {
   Handover handover{proposer_.create_handover()};
@@ -475,7 +473,8 @@ void Coordinator::check_health() {
   // Each clock needs two samples, which are a heartbeat apart.
   if (machine_.check_health(
           {.is_finished = membership_.is_health_check_finished(),
-           .is_clock_synchronized = clock_.is_synchronized(),
+           .is_clock_synchronized =
+               clock_.is_synchronized() && !clock_.is_bound_behind(),
            .clock_timeout = 2 * context_.get_call_timeout()},
           context_.get_running_time())) {
     start_recovery();
@@ -532,11 +531,14 @@ void Coordinator::start_recovery() {
   const bool had_copies =
       was_complete || state_.copied_epoch == previous.epoch();
   const bool has_move_limits = last_epoch_ && last_epoch_->move_limits;
+  pb::Configuration planned;
+  *planned.mutable_lps() = configuration_.lps();
   has_deferred_primaries_ =
       select_primaries(
           previous, had_copies, configuration_,
           has_move_limits ? *last_epoch_->move_limits : MoveLimits()) ||
       (has_move_limits && last_epoch_->has_deferred_primaries);
+  has_deferred_members_ = !has_same_log_members(planned, configuration_);
   if (had_copies && configuration_.membership_epoch() <= previous.epoch() &&
       has_same_log_members(previous, configuration_)) {
     state_.copied_epoch = configuration_.epoch();

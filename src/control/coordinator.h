@@ -187,6 +187,8 @@ class Coordinator {
   std::optional<RevisionSwitcher> switcher_;
   // The result of select_primaries.
   bool has_deferred_primaries_ = false;
+  // Their return also changes the members of a log.
+  bool has_deferred_members_ = false;
   // No epoch starts for them before this running time.
   Time return_time_ = kMaxTime;
   // The previous epoch had all copies, on the same nodes. Until this running

@@ -68,14 +68,15 @@ pb::ClusterStatus Coordinator::get_status(
     status.add_warnings(*warning);
   }
   add_warnings(status);
-  if (has_zones && !membership_.has_suspects(configuration_)) {
+  const bool has_fault = membership_.has_suspects(configuration_) ||
+                         membership_.has_silent_member();
+  if (has_zones && !has_fault) {
     status.set_zone_risk(describe_zone_risk(
         activated, status, report.zone_risk(), clock_.find_wrong_clock()));
   }
 
   bool is_healthy = are_sources_current && !driver_->is_stalled() &&
-                    !membership_.has_suspects(configuration_) &&
-                    !membership_.has_silent_member() &&
+                    !has_fault && !has_deferred_primaries_ &&
                     status.missing_segment_count() == 0 &&
                     status.now() - status.commit_point() <
                         std::max(kCurrentSourceLag,
@@ -97,8 +98,8 @@ pb::ClusterStatus Coordinator::get_status(
 }
 
 std::uint64_t Coordinator::count_missing_copies() const {
-  // The move that follows may need further copies.
-  const std::uint64_t min_count = has_deferred_primaries_ ? 1 : 0;
+  // The move that follows needs further copies.
+  const std::uint64_t min_count = has_deferred_members_ ? 1 : 0;
   if (context_.get_running_time() < recount_end_time_) return min_count;
   // Whoever waits for 0 before stopping a node must keep waiting.
   if (!driver_ || !driver_->get_report()) return context_.model.lp_count;
@@ -121,6 +122,7 @@ void Coordinator::add_warnings(pb::ClusterStatus& status) const {
         fmt::format("{} history segments lack a copy on a current replica",
                     status.missing_segment_count()));
   }
+  if (has_deferred_primaries_) status.add_warnings(kPrimaryReturnWarning);
   const std::set<NodeIndex> drained = get_drained_nodes();
   for (const NodeIndex node : status.lost_nodes()) {
     if (!drained.contains(node)) {

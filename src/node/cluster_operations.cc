@@ -11,6 +11,7 @@
 #include "base/files.h"
 #include "base/retry_policy.h"
 #include "base/system_clock.h"
+#include "cluster/settings.h"
 #include "cluster/timeouts.h"
 #include "cluster/voter_set.h"
 #include "node/credentials.h"
@@ -38,6 +39,10 @@ absl::Status check_missing_segments(const json& status,
     return absl::UnavailableError(fmt::format(
         "missing_segment_count={}", status.at("missing_segment_count").dump()));
   }
+  // They return only once no copy is missing.
+  if (max_count == 0 && std::ranges::count(status.at("warnings"),
+                                           json(kPrimaryReturnWarning)) > 0)
+    return absl::UnavailableError(kPrimaryReturnWarning);
   return absl::OkStatus();
 }
 

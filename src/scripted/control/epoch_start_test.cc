@@ -1,5 +1,7 @@
 // Tests of what primaries do between their recovery and the activation.
 
+#include "cluster/settings.h"
+#include "placement/placement.h"
 #include "scripted/cluster_fixture.h"
 
 namespace twinwarp::scripted {
@@ -127,6 +129,25 @@ TEST_F(EpochStartTest, OnlyAChangeOfMembersMakesStatusAwaitTheCopies) {
   get_cluster().get_service(0).set_drained(1, true, [](const absl::Status&) {});
   get_cluster().run_for(50 * kMillisecond);
   EXPECT_GT(read_status(0).missing_segment_count(), 0);
+}
+
+TEST_F(EpochStartTest, APrimaryThatHasYetToReturnIsNoMissingSegment) {
+  ScriptedCluster& cluster = get_cluster();
+  cluster.stop_nodes({7});
+  cluster.run_for(3 * kSecond);
+  cluster.start_nodes({7});
+  pb::ClusterStatus status;
+  ASSERT_TRUE(cluster.run_until(kMinute, [&] {
+    status = read_status(0);
+    return status.missing_segment_count() == 0 &&
+           !list_replica_lps(status.configuration(), 7).empty();
+  }));
+
+  EXPECT_THAT(list_primary_lps(status.configuration(), 7), testing::IsEmpty());
+  EXPECT_THAT(status.warnings(), testing::ElementsAre(kPrimaryReturnWarning));
+  EXPECT_FALSE(status.healthy());
+  EXPECT_TRUE(
+      cluster.run_until(kMinute, [&] { return read_status(0).healthy(); }));
 }
 
 TEST_F(EpochStartTest, OnlyAChangeOfMembersEndsAConfirmedEpoch) {

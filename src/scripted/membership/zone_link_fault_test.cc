@@ -88,6 +88,21 @@ TEST_F(ZoneLinkFaultTest, ARelayedLinkIsARiskWhicheverZoneCoordinates) {
   }
 }
 
+// Node 5 is no voter, and leads no LP after its first silence.
+TEST_F(ZoneLinkFaultTest, ASilentMemberIsARiskBeforeItsEviction) {
+  ScriptedCluster& cluster = start_zones("aaabbbc");
+  cluster.set_suspended(5, true);
+  cluster.run_for(450 * kMillisecond);
+  cluster.set_suspended(5, false);
+  ASSERT_TRUE(cluster.run_until(
+      10 * kSecond, [&] { return read_status(0).zone_risk().empty(); }));
+
+  cluster.set_suspended(5, true);
+  cluster.run_for(450 * kMillisecond);
+  ASSERT_THAT(list_members(0, pb::Member::EVICTED), testing::IsEmpty());
+  EXPECT_NE(read_status(0).zone_risk(), "");
+}
+
 TEST_F(ZoneLinkFaultTest, AFaultyVoterThatRespondsIsARisk) {
   ScriptedCluster& cluster = start_zones("aaabbbc");
   cluster.get_machine(6).clock_error = -kHour;
