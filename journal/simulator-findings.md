@@ -19,7 +19,7 @@ availability". But a stall that outlasts `max_hold` refuses readings, and a wron
 Review found one more before the first run: a former replica could drop its tail while the segments
 sealed from it were unsynced ([epochs-and-recovery.md](epochs-and-recovery.md)).
 
-**Not fixed.** In seeds 2065633 and 3000748 the commit point passed the true time. At most two clocks were
+**[Fixed later](bugs/clocks_wrong_in_turn_commit_future.md).** In seeds 2065633 and 3000748 the commit point passed the true time. At most two clocks were
 wrong at once, but a third had been wrong less than 2 s earlier, and its sample still counted. Dropping a
 sample when its voter stops answering would narrow that window, not close it.
 

@@ -34,6 +34,12 @@ std::optional<Duration> find_agreed_offset(const std::vector<Duration>& sorted,
   return std::nullopt;
 }
 
+// Returns the highest value that `quorum_size` of `values` reach.
+Time find_quorum_value(std::vector<Time> values, std::size_t quorum_size) {
+  std::ranges::sort(values);
+  return values[values.size() - quorum_size];
+}
+
 }  // namespace
 
 bool ClusterClock::is_confirmed() const {
@@ -84,8 +90,25 @@ void ClusterClock::raise_bound() {
   std::vector<Time> times;
   times.reserve(shown_times_.size());
   for (const auto& [voter, time] : shown_times_) times.push_back(time);
-  std::ranges::sort(times);
-  raise_bound(times[times.size() - quorum_size_]);
+  raise_bound(find_quorum_value(std::move(times), quorum_size_));
+}
+
+// One clock of a quorum is right at the instant, and so in one of its samples.
+void ClusterClock::confirm_shown_times(const std::vector<Time>& instants) {
+  std::optional<Duration> highest_offset;
+  for (const Time instant : instants) {
+    std::vector<Time> times;
+    std::vector<Duration> offsets;
+    for (const auto& [before, after] : list_samples_around(instant)) {
+      offsets.push_back(std::min(before.shown_offset, after.shown_offset));
+      times.push_back(after.observed_time + offsets.back());
+    }
+    if (times.size() < quorum_size_) continue;
+    raise_bound(find_quorum_value(std::move(times), quorum_size_));
+    const Duration offset = find_quorum_value(std::move(offsets), quorum_size_);
+    highest_offset = std::max(offset, highest_offset.value_or(offset));
+  }
+  if (highest_offset) confirmed_offset_ = highest_offset;
 }
 
 void ClusterClock::raise_bound(Time time) {
@@ -105,6 +128,7 @@ void ClusterClock::set_time(Time time, std::optional<Duration> max_age) {
   is_synchronized_ |= max_age.has_value();
   if (max_age) end_cold_start();
   raise_bound(time - kMaxExtrapolation);
+  confirmed_offset_ = time - kMaxExtrapolation - tasks_.get_observed_time();
   update_steady_offset();
 }
 
@@ -119,8 +143,13 @@ void ClusterClock::record_sample(NodeIndex voter, Time wall_time,
   const bool is_wall_clock_step =
       steady_time && !is_steady &&
       std::abs(*steady_time - get_time()) <= kSteadyTolerance;
-  shown_times_[voter] = is_wall_clock_step ? *steady_time : wall_time;
-  raise_bound();
+  const Time shown_time = is_wall_clock_step ? *steady_time : wall_time;
+  const Time observed_time = tasks_.get_observed_time();
+  if (confirmed_offset_) {
+    shown_times_[voter] =
+        std::min(shown_time, observed_time + *confirmed_offset_);
+    raise_bound();
+  }
   const Time now = clock_.get_monotonic_time();
   // A reply that waited while this node was paused would look like a step back,
   // which the equally old watermarks would then confirm.
@@ -128,7 +157,9 @@ void ClusterClock::record_sample(NodeIndex voter, Time wall_time,
   samples_[voter].push_back({request_time,
                              now,
                              {wall_time - now, wall_time - request_time},
-                             is_steady});
+                             is_steady,
+                             observed_time,
+                             shown_time - observed_time});
 }
 
 void ClusterClock::follow_median(std::size_t quorum_size) {
@@ -145,6 +176,7 @@ void ClusterClock::follow_median(std::size_t quorum_size) {
     instants.push_back(samples.back().request_time);
     steady_count += std::ranges::all_of(samples, &Sample::is_steady) ? 1 : 0;
   }
+  confirm_shown_times(instants);
   // The latest instant for which the most clocks are known.
   std::ranges::sort(instants);
   std::vector<OffsetRange> ranges;
@@ -183,9 +215,9 @@ void ClusterClock::follow_median(std::size_t quorum_size) {
   update_steady_offset();
 }
 
-std::vector<ClusterClock::OffsetRange> ClusterClock::list_offsets_at(
+std::vector<ClusterClock::SamplePair> ClusterClock::list_samples_around(
     Time instant) const {
-  std::vector<OffsetRange> ranges;
+  std::vector<SamplePair> pairs;
   for (const auto& [voter, samples] : samples_) {
     const auto after =
         std::ranges::find_if(samples, [instant](const Sample& sample) {
@@ -196,9 +228,18 @@ std::vector<ClusterClock::OffsetRange> ClusterClock::list_offsets_at(
                      [instant](const Sample& sample) {
                        return sample.reply_time <= instant;
                      });
-    if (after == samples.end() || before == samples.rend()) continue;
-    const OffsetRange& first = before->offset;
-    const OffsetRange& second = after->offset;
+    if (after != samples.end() && before != samples.rend())
+      pairs.push_back({*before, *after});
+  }
+  return pairs;
+}
+
+std::vector<ClusterClock::OffsetRange> ClusterClock::list_offsets_at(
+    Time instant) const {
+  std::vector<OffsetRange> ranges;
+  for (const auto& [before, after] : list_samples_around(instant)) {
+    const OffsetRange& first = before.offset;
+    const OffsetRange& second = after.offset;
     if (std::max(first.lower, second.lower) <=
         std::min(first.upper, second.upper) + kDriftTolerance) {
       ranges.push_back({std::min(first.lower, second.lower),

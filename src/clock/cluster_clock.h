@@ -56,8 +56,6 @@ class ClusterClock {
   Time get_bounded_time() const;
   // Whether get_bounded_time() is too old to count as the current time.
   bool is_bound_behind() const;
-  // For a new ballot. A clock that was wrong in an earlier one may be repaired.
-  void reset_bound() { shown_times_.clear(); }
   // Follows the median of the control nodes' clocks as far as the recent
   // samples determine it, unless it has stepped. Until is_synchronized(), that
   // needs `quorum_size` clocks that agree.
@@ -86,21 +84,37 @@ class ClusterClock {
     OffsetRange offset;
     // Its clock has not stepped since it agreed with the cluster's time.
     bool is_steady = false;
+    // The observed time of the reply, and the shown time minus that.
+    Time observed_time = 0;
+    Duration shown_offset = 0;
+  };
+  // Of one clock: its last sample before an instant, and its first one after.
+  struct SamplePair {
+    const Sample& before;
+    const Sample& after;
   };
 
+  std::vector<SamplePair> list_samples_around(Time instant) const;
   // Returns the offsets of the clocks that have a sample before and a matching
   // sample after the monotonic time `instant`.
   std::vector<OffsetRange> list_offsets_at(Time instant) const;
   void update_steady_offset();
   void raise_bound();
   void raise_bound(Time time);
+  // Updates bound_ and confirmed_offset_ from the samples around the monotonic
+  // times `instants`.
+  void confirm_shown_times(const std::vector<Time>& instants);
 
   const Clock& clock_;
   TaskQueue& tasks_;
   // The recent samples of each control node, oldest first.
   std::map<NodeIndex, std::deque<Sample>> samples_;
-  // The last time that each control node has shown.
+  // The last time that each control node has shown, within confirmed_offset_.
   std::map<NodeIndex, Time> shown_times_;
+  // A time that a quorum has shown at one instant, minus the observed time,
+  // which a jump of the monotonic clock hardly advances. It limits each single
+  // sample, since clocks that are wrong in turn would otherwise be a quorum.
+  std::optional<Duration> confirmed_offset_;
   std::size_t quorum_size_ = 0;
   // The latest time that a quorum has shown, to this node or to a coordinator.
   Time bound_ = kMinTime;

@@ -1,6 +1,5 @@
 #include "clock/cluster_clock.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <map>
@@ -21,7 +20,12 @@ class ClusterClockTest : public ::testing::Test {
   void sample_clocks(const std::map<NodeIndex, Duration>& errors,
                      int count = 2) {
     for (; count > 0; --count) {
-      const Time request_time = clock_.now += 100 * kMillisecond;
+      // A node samples its clock at each tick.
+      for (int tick = 0; tick < 10; ++tick) {
+        clock_.now += 10 * kMillisecond;
+        tasks_.get_running_time();
+      }
+      const Time request_time = clock_.now;
       clock_.now += kMicrosecond;
       for (const auto& [voter, error] : errors) {
         cluster_clock_.record_sample(voter, clock_.now + error, request_time);
@@ -66,7 +70,6 @@ TEST_F(ClusterClockTest, ThreeClocksThatAreNeverAheadAtOnceDoNotMoveTheTime) {
   EXPECT_EQ(get_error(), 0);
 }
 
-// Known issue: Three clocks that are wrong in turn can commit a future time.
 TEST_F(ClusterClockTest, SampleOfARepairedClockBoundsNoTime) {
   constexpr Duration kJump = 3 * kSecond;
   sample_clocks({{0, 0}, {1, 0}, {2, 0}, {3, 0}, {4, 0}});
@@ -78,7 +81,31 @@ TEST_F(ClusterClockTest, SampleOfARepairedClockBoundsNoTime) {
   clock_.now += kJump;
 
   const Duration lead = cluster_clock_.get_bounded_time() - true_time;
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(lead, 100 * kMillisecond), "lead");
+  EXPECT_LE(lead, 100 * kMillisecond);
+}
+
+// This node is node 1. Each of the others is wrong for only one sample.
+TEST_F(ClusterClockTest, ClocksThatJumpInTurnAfterThisOneBoundNoTime) {
+  constexpr Duration kJump = 3 * kSecond;
+  sample_clocks({{0, 0}, {1, 0}, {2, 0}, {3, 0}, {4, 0}});
+  const Time true_time = clock_.now;
+
+  clock_.now += kJump;
+  for (const NodeIndex voter : {1, 0, 2, 3, 4})
+    cluster_clock_.record_sample(voter, clock_.now, clock_.now - kMicrosecond);
+  cluster_clock_.follow_median(3);
+
+  EXPECT_LE(cluster_clock_.get_bounded_time() - true_time, 100 * kMillisecond);
+}
+
+TEST_F(ClusterClockTest, TwoSamplesOfThreeClocksConfirmASuspension) {
+  sample_clocks({{0, 0}, {1, 0}, {2, 0}, {3, 0}, {4, 0}});
+  clock_.now += kMinute;
+
+  sample_clocks({{0, 0}, {1, 0}, {2, 0}});
+  EXPECT_FALSE(cluster_clock_.is_bound_behind());
+  sample_clocks({{0, 0}, {1, 0}, {2, 0}}, 1);
+  EXPECT_EQ(cluster_clock_.get_earliest_time(), clock_.now);
 }
 
 // Simulator seed 5098994.
