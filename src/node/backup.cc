@@ -175,32 +175,14 @@ absl::Status extend_backup(RetryingClient& client, BackupCopier& copier,
                              archive);
 }
 
-// An interrupted first run leaves the records of its cluster.
-absl::Status check_earlier_genesis(const BackupArchive& cluster) {
-  BackupArchive earlier = cluster;
-  return earlier.read_genesis().ok() ? check_cluster_id(earlier, cluster)
-                                     : absl::OkStatus();
-}
-
-// Fills a directory that has no manifest. If that is lost, the files may have
-// the only copy of expired history.
+// Fills a directory that has no manifest.
 absl::Status start_backup(RetryingClient& client, BackupCopier& copier,
                           const BackupArchive& cluster,
                           BackupArchive& archive) {
-  TWINWARP_RETURN_IF_ERROR(check_earlier_genesis(cluster));
   const Time time = cluster.interval.first_time;
-  const BackupInterval stored =
-      BackupReader(cluster).extend_interval({time, time});
-  const bool has_history = stored.last_time > time;
-  archive.interval = has_history ? stored : BackupInterval{time, time};
-  if (fs::exists(cluster.directory / "segments")) {
-    fmt::print(stderr,
-               "warning: \"{}\" has segments but no manifest.json; the new one "
-               "begins at {}\n",
-               cluster.directory.string(),
-               format_time(archive.interval.first_time));
-  }
-  return has_history
+  TWINWARP_ASSIGN_OR_RETURN(archive.interval,
+                            find_stored_interval(cluster, time));
+  return archive.interval.last_time > time
              ? extend_backup(client, copier, cluster, archive)
              : copier.copy_history(time, cluster.interval.last_time, archive);
 }

@@ -5,6 +5,20 @@
 #include "node/backup_reader.h"
 
 namespace twinwarp {
+namespace {
+
+absl::Status check_cluster_id(const BackupArchive& archive,
+                              const BackupArchive& cluster) {
+  if (archive.genesis.cluster_id() != cluster.genesis.cluster_id()) {
+    return absl::FailedPreconditionError(fmt::format(
+        "\"{}\" is a backup of cluster {:016x}, not of cluster {:016x}",
+        cluster.directory.string(), archive.genesis.cluster_id(),
+        cluster.genesis.cluster_id()));
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace
 
 absl::StatusOr<std::uint64_t> compute_backup_digest(
     const BackupArchive& archive, Time time) {
@@ -27,15 +41,20 @@ absl::Status create_divergence_error(const BackupArchive& archive,
       evidence));
 }
 
-absl::Status check_cluster_id(const BackupArchive& archive,
-                              const BackupArchive& cluster) {
-  if (archive.genesis.cluster_id() != cluster.genesis.cluster_id()) {
-    return absl::FailedPreconditionError(fmt::format(
-        "\"{}\" is a backup of cluster {:016x}, not of cluster {:016x}",
-        cluster.directory.string(), archive.genesis.cluster_id(),
-        cluster.genesis.cluster_id()));
+absl::StatusOr<BackupInterval> find_stored_interval(
+    const BackupArchive& cluster, Time time) {
+  // An interrupted first run leaves the records of its cluster.
+  if (BackupArchive earlier = cluster; earlier.read_genesis().ok())
+    TWINWARP_RETURN_IF_ERROR(check_cluster_id(earlier, cluster));
+  BackupInterval interval = BackupReader(cluster).extend_interval({time, time});
+  if (interval.last_time == time) interval.first_time = time;
+  if (std::filesystem::exists(cluster.directory / "segments")) {
+    fmt::print(stderr,
+               "warning: \"{}\" has segments but no manifest.json; the new one "
+               "begins at {}\n",
+               cluster.directory.string(), format_time(interval.first_time));
   }
-  return absl::OkStatus();
+  return interval;
 }
 
 absl::Status check_same_cluster(const BackupArchive& archive,

@@ -19,7 +19,10 @@ absl::Status create_divergence_error(const BackupArchive& archive,
 absl::Status check_same_cluster(const BackupArchive& archive,
                                 const BackupArchive& cluster);
 
-absl::Status check_cluster_id(const BackupArchive& archive,
-                              const BackupArchive& cluster);
+// For a directory without a manifest: returns the interval around `time` that
+// its files have, or only `time`. If the manifest is lost, they may have the
+// only copy of expired history.
+absl::StatusOr<BackupInterval> find_stored_interval(
+    const BackupArchive& cluster, Time time);
 
 }  // namespace twinwarp

@@ -154,10 +154,6 @@ absl::StatusOr<BackupArchive> copy_complete_times(
   if (!absl::IsNotFound(archive.status())) {
     TWINWARP_RETURN_IF_ERROR(archive.status());
     TWINWARP_RETURN_IF_ERROR(check_same_cluster(*archive, cluster));
-  } else if (fs::exists(directory / "segments")) {
-    return absl::FailedPreconditionError(fmt::format(
-        "\"{}\" has segments but no manifest.json; use a new directory",
-        directory.string()));
   }
   BackupCopier copier = create_offline_copier(history, cluster, copy_records);
   for (const auto& times : history.find_complete_times()) {
@@ -165,7 +161,13 @@ absl::StatusOr<BackupArchive> copy_complete_times(
     const Time last_time = boost::icl::last(times);
     if (!archive.ok()) {
       archive = cluster;
-      archive->interval = {first_time, first_time};
+      TWINWARP_ASSIGN_OR_RETURN(archive->interval,
+                                find_stored_interval(cluster, first_time));
+      TWINWARP_RETURN_IF_ERROR(check_same_cluster(*archive, cluster));
+      if (archive->interval.last_time > first_time) {
+        TWINWARP_RETURN_IF_ERROR(
+            check_equal_digests(history, *archive, first_time));
+      }
     } else if (last_time <= archive->interval.last_time) {
       continue;
     } else if (first_time <= archive->interval.last_time) {

@@ -126,6 +126,19 @@ def test_lost_files_of_an_extended_backup_are_copied_again(
     killed.check_restored_history(start_cluster, backup, interval)
 
 
+@pytest.mark.parametrize("names", [["manifest.json"], ["manifest.json", "genesis"]])
+def test_run_that_has_written_no_manifest_is_continued(
+    killed, start_cluster, tmp_path, names
+):
+    backup = tmp_path / "backup"
+    expected = json.loads(run_offline_backup([killed.root], backup).stdout)
+    for name in names:
+        (backup / name).unlink()
+    result = json.loads(run_offline_backup([killed.root], backup).stdout)
+    assert result == expected
+    killed.check_restored_history(start_cluster, backup, *list_intervals(result))
+
+
 def test_lost_segments_are_named(killed, start_cluster, tmp_path):
     disks = killed.copy_disks(tmp_path)
     for directory in tmp_path.glob("node-*/database/segments/3"):
