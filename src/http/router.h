@@ -63,6 +63,9 @@ struct Route {
   // Whether a modifying request is harmless after its client has abandoned it.
   bool allows_late_execution = false;
   Audit audit = Audit::kBeforeHandler;
+  // With kDespiteOutage: whether the request proceeds although no majority has
+  // confirmed its token.
+  std::function<bool()> expects_isolation = [] { return false; };
   HttpHandler handler;
 };
 

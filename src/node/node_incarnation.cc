@@ -66,6 +66,7 @@ TcpNetworkOptions NodeIncarnation::get_network_options() const {
       .upgrade_id = program_switch_.get_upgrade_id(),
       .on_upgrade_id =
           std::bind_front(&ProgramSwitch::switch_program, &program_switch_),
+      .on_other_release = [this] { program_switch_.record_other_release(); },
       .queue_limit_bytes = config_.memory_budget_bytes / 4};
   for (const NodeConfig& node : config_.nodes) {
     options.addresses.push_back(format_host_port(node.address));

@@ -58,6 +58,13 @@ ProgramSwitch::ProgramSwitch(std::vector<std::string> arguments)
     upgrade_id_ = std::strtoull(id, nullptr, 10);
 }
 
+bool ProgramSwitch::has_peer_with_other_release() const {
+  // A node without a quorum connects to the voters much more often.
+  constexpr std::chrono::seconds kMismatchLifetime(10);
+  return mismatch_time_ &&
+         std::chrono::steady_clock::now() - *mismatch_time_ < kMismatchLifetime;
+}
+
 bool ProgramSwitch::is_installed_program_running() const {
   std::error_code ignored;
   return std::filesystem::equivalent("/proc/self/exe", command_[0], ignored);

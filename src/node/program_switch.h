@@ -2,6 +2,7 @@
 
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/steady_timer.hpp>
+#include <chrono>
 #include <cstdint>
 #include <filesystem>
 #include <optional>
@@ -25,6 +26,12 @@ class ProgramSwitch {
   // Of the upgrade that has started this program, or 0.
   std::uint64_t get_upgrade_id() const { return upgrade_id_; }
   bool is_installed_program_running() const;
+
+  // For a connection that has failed because the two nodes' releases differ.
+  void record_other_release() {
+    mismatch_time_ = std::chrono::steady_clock::now();
+  }
+  bool has_peer_with_other_release() const;
 
   // Runs the installed program with --check and `genesis` as its input, and
   // passes its output to `done`. If it succeeds, switch_program accepts `id`.
@@ -50,6 +57,7 @@ class ProgramSwitch {
   int first_own_descriptor_;
   std::uint64_t upgrade_id_ = 0;
   std::uint64_t checked_id_ = 0;
+  std::optional<std::chrono::steady_clock::time_point> mismatch_time_;
 };
 
 }  // namespace twinwarp

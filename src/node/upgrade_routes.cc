@@ -25,14 +25,20 @@ void add_upgrade_routes(Router& router, boost::asio::io_context& io_context,
                         ProgramSwitch& program_switch,
                         const ClusterConfig& config,
                         const std::function<TwinService*()>& find_service) {
-  const auto add_route = [&](const char* method, HttpHandler handler) {
-    router.add_route({.method = method,
-                      .pattern = "/v1/node/upgrade",
-                      .query_parameters = {"id"},
-                      .confirmation = Confirmation::kNone,
-                      .allows_late_execution = true,
-                      .audit = Audit::kDespiteIsolation,
-                      .handler = std::move(handler)});
+  // A switch needs a check, so only the check needs the voters. Those that
+  // already run another release refuse this node.
+  const auto add_route = [&](const std::string& method, HttpHandler handler) {
+    router.add_route(
+        {.method = method,
+         .pattern = "/v1/node/upgrade",
+         .query_parameters = {"id"},
+         .confirmation = Confirmation::kNone,
+         .allows_late_execution = true,
+         .audit =
+             method == "PUT" ? Audit::kDespiteOutage : Audit::kDespiteIsolation,
+         .expects_isolation =
+             [&] { return program_switch.has_peer_with_other_release(); },
+         .handler = std::move(handler)});
   };
   add_route("GET", [&](HttpRequest& request, const Responder& responder) {
     TWINWARP_ASSIGN_OR_RETURN(const std::uint64_t id,

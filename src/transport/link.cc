@@ -143,6 +143,8 @@ void Link::handle_reply(std::string_view frame) {
       increase_backoff();
       return schedule_connect();
     case pb::LinkReply::kRefusal:
+      if (reply.refusal().ends_with(kSameReleaseRule))
+        context_.options.on_other_release();
       return fail("refused: " + reply.refusal());
     case pb::LinkReply::OUTCOME_NOT_SET:
       return fail("the peer is not a twinwarp node");

@@ -10,6 +10,10 @@
 
 namespace twinwarp {
 
+// Ends the refusal of a peer with another version, in every release.
+inline constexpr std::string_view kSameReleaseRule =
+    "all nodes must run the same release";
+
 // The state that all links and connections of one TcpNetwork share.
 struct LinkContext {
   boost::asio::io_context& io_context;

@@ -15,16 +15,15 @@ absl::Status validate_hello(const pb::LinkHello& hello,
                             const TcpNetworkOptions& options) {
   if (hello.format_version() != options.format_version) {
     return absl::FailedPreconditionError(fmt::format(
-        "unknown wire format_version={}; node {} supports version {}; all "
-        "nodes must run the same release",
-        hello.format_version(), options.index, options.format_version));
+        "unknown wire format_version={}; node {} supports version {}; {}",
+        hello.format_version(), options.index, options.format_version,
+        kSameReleaseRule));
   }
   if (hello.model_version() != options.model_version) {
     return absl::FailedPreconditionError(
-        fmt::format("node {} runs model_version={}, and node {} runs {}; all "
-                    "nodes must run the same release",
+        fmt::format("node {} runs model_version={}, and node {} runs {}; {}",
                     hello.sender(), hello.model_version(), options.index,
-                    options.model_version));
+                    options.model_version, kSameReleaseRule));
   }
   if (hello.token().size() != options.token.size() ||
       CRYPTO_memcmp(hello.token().data(), options.token.data(),

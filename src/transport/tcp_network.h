@@ -39,6 +39,8 @@ struct TcpNetworkOptions {
   // its `on_upgrade_id`, also if it refuses this node.
   std::uint64_t upgrade_id = 0;
   std::function<void(std::uint64_t)> on_upgrade_id = [](std::uint64_t) {};
+  // A peer has refused this node, because their versions differ.
+  std::function<void()> on_other_release = [] {};
   // Enables mutual TLS: a peer needs a certificate from the same authority.
   std::optional<TlsFiles> tls;
   // For all outgoing queues together; past it, the longest queue's link fails.

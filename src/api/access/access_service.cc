@@ -75,7 +75,9 @@ AccessService::AccessService(TwinService& twin, const Clock& clock,
       outbox_(twin, table, storage),
       tokens_(tokens),
       incarnation_(incarnation) {
-  if (tokens != nullptr) lease_.emplace(twin, clock, table);
+  if (tokens == nullptr) return;
+  lease_.emplace(twin, clock, table);
+  if (const auto row = tokens->create_binding_row()) outbox_.add_row(*row);
 }
 
 bool AccessService::needs_admission(const Route& route,
@@ -115,7 +117,7 @@ void AccessService::admit_request(
   // Of the write and the renewal; 0 once the request is decided.
   const auto step_count =
       std::make_shared<int>((pending ? 1 : 0) + (request.token ? 1 : 0));
-  const auto decide = [=, this, token = request.token,
+  const auto decide = [=, this, &route, token = request.token,
                        needs_majority =
                            pending && route.audit == Audit::kDespiteOutage](
                           const absl::Status& status) {
@@ -123,7 +125,7 @@ void AccessService::admit_request(
     if (is_revoked(token))
       return recording_responder.send_response(create_unknown_token_response());
     if (needs_majority && !has_current_tokens())
-      return confirm_token(token, recording_responder, handle);
+      return confirm_token(route, token, recording_responder, handle);
     if (status.ok() || tolerates_outage) return handle(recording_responder);
     recording_responder.send_error(absl::UnavailableError(
         fmt::format("the control nodes must {} first: {}",
@@ -164,16 +166,17 @@ void AccessService::watch_quorum(const std::shared_ptr<int>& step_count,
 }
 
 void AccessService::confirm_token(
-    const SharedToken& token, const Responder& responder,
+    const Route& route, const SharedToken& token, const Responder& responder,
     const std::function<void(const Responder&)>& handle) {
-  lease_->copy_token_row(token->sha256, [=, this](const absl::Status& status) {
-    if (is_revoked(token))
-      return responder.send_response(create_unknown_token_response());
-    if (status.ok()) return handle(responder);
-    responder.send_error(absl::UnavailableError(fmt::format(
-        "a majority of the control nodes must confirm the token first: {}",
-        std::string(status.message()))));
-  });
+  lease_->copy_token_row(
+      token->sha256, [=, this, &route](const absl::Status& status) {
+        if (is_revoked(token))
+          return responder.send_response(create_unknown_token_response());
+        if (status.ok() || route.expects_isolation()) return handle(responder);
+        responder.send_error(absl::UnavailableError(fmt::format(
+            "a majority of the control nodes must confirm the token first: {}",
+            std::string(status.message()))));
+      });
 }
 
 void AccessService::await_cluster_time(const StatusCallback& done,

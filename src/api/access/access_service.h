@@ -55,7 +55,8 @@ class AccessService {
     pb::AuditEntry entry;
   };
 
-  void confirm_token(const SharedToken& token, const Responder& responder,
+  void confirm_token(const Route& route, const SharedToken& token,
+                     const Responder& responder,
                      const std::function<void(const Responder&)>& handle);
   // Calls `fail` if this node loses its quorum before `step_count` is 0.
   void watch_quorum(const std::shared_ptr<int>& step_count,

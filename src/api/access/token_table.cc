@@ -109,6 +109,9 @@ void TokenTable::merge_row(const pb::TableRow& row) {
   if (row.version() == kRevokedTokenVersion) {
     revoked_tokens_[sha256] = record;
     valid_tokens_.erase(sha256);
+  } else if (record.role().empty()) {
+    if (bound_authority_ids_.insert(record.credentials_id()).second)
+      set_file(file_);
   } else {
     add_granted_token(sha256, granted_tokens_[sha256] = record);
   }
@@ -120,6 +123,10 @@ void TokenTable::add_granted_token(const std::string& sha256,
   const std::string& id = record.credentials_id();
   if (!role || (id != file_.credentials_id && id != file_.get_grant_id()))
     return;
+  if (id.empty() && !bound_authority_ids_.empty() &&
+      !bound_authority_ids_.contains(file_.authority_id)) {
+    return;
+  }
   add_token({.name = record.name(),
              .role = *role,
              .sha256 = sha256,
@@ -170,6 +177,20 @@ pb::TableRow TokenTable::create_grant_row(const Token& token) const {
   record.mutable_areas()->Add(token.areas.begin(), token.areas.end());
   record.set_credentials_id(file_.get_grant_id());
   return create_token_row(token.sha256, kGrantedTokenVersion, record);
+}
+
+std::optional<pb::TableRow> TokenTable::create_binding_row() const {
+  const auto lacks_id = [](const auto& entry) {
+    return entry.second.credentials_id().empty();
+  };
+  if (!file_.credentials_id.empty() || !bound_authority_ids_.empty() ||
+      std::ranges::none_of(granted_tokens_, lacks_id)) {
+    return std::nullopt;
+  }
+  // A record without a role grants nothing.
+  pb::TokenRecord record;
+  record.set_credentials_id(file_.authority_id);
+  return create_token_row(file_.authority_id, kGrantedTokenVersion, record);
 }
 
 pb::TableRow TokenTable::create_revocation_row(const std::string& name,

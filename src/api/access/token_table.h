@@ -3,6 +3,7 @@
 #include <map>
 #include <memory>
 #include <nlohmann/json_fwd.hpp>
+#include <optional>
 #include <set>
 #include <string>
 #include <string_view>
@@ -59,6 +60,9 @@ class TokenTable {
   std::set<std::string> list_hashes(const std::string& name) const;
 
   pb::TableRow create_grant_row(const Token& token) const;
+  // An earlier release's grant has no ID if its file had none. Returns the row
+  // that binds such grants to this node's authority, unless none is unbound.
+  std::optional<pb::TableRow> create_binding_row() const;
   static pb::TableRow create_revocation_row(const std::string& name,
                                             const std::string& sha256);
 
@@ -68,6 +72,8 @@ class TokenTable {
   void add_token(const Token& token);
 
   TokenFile file_;
+  // The authorities of the grants without an ID. Empty if they are unknown.
+  std::set<std::string> bound_authority_ids_;
   // These three are by SHA-256.
   std::map<std::string, pb::TokenRecord> granted_tokens_;
   std::map<std::string, pb::TokenRecord> revoked_tokens_;

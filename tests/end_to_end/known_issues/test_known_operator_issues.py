@@ -10,7 +10,6 @@ from end_to_end.known_issues.plants import (
     create_station,
 )
 from end_to_end.operations.test_tokens import PLANT, Site
-from local_cluster import wait_until
 from support.api_contract import SECOND, create_reading
 from support.known_issues import check_promise, expected_failure
 
@@ -52,22 +51,3 @@ def test_inventory_takes_no_uncommitted_body_of_another_area(start_cluster):
 
     assert reply.status in (200, 403)
     check_promise(reply.status == 403, reply.body)
-
-
-# Known issue: A revoked admin token can start an upgrade on a node that is cut off.
-@expected_failure
-def test_revoked_token_checks_no_upgrade_on_an_isolated_node(start_cluster):
-    site = Site(start_cluster("--tls", "--forecast-horizon=0s", plant=PLANT))
-    site.add_token("contractor", "admin")
-    client = site.connect("contractor", 4)
-    assert client.send_until_decided("GET", "/v1/tokens").status == 200
-    site.cluster.kill_node(4)
-    site.create_python_client("admin").revoke_token("contractor")
-    for node in range(4):
-        site.cluster.kill_node(node)
-    site.cluster.start_node(4)
-    wait_until(lambda: client.send_request("GET", "/v1/node").status in (200, 401))
-
-    reply = client.send_request("PUT", "/v1/node/upgrade?id=7")
-
-    check_promise(reply.status != 200, reply.body)

@@ -10,6 +10,7 @@ import time
 import pytest
 
 from checker.history import LOST_HOLD_SEQUENCES
+from end_to_end.operations.test_tokens import PLANT, Site
 from harness.client import Endpoints
 from harness.feed import run_feed
 from local_cluster import BINARY, parse_time, run_twinwarp, wait_until
@@ -206,3 +207,26 @@ def test_nodes_may_restart_before_the_command(installation, restarted_nodes):
     assert result.returncode == 0, result.stderr
     assert installation.list_upgraded_nodes() == [0, 1, 2, 3, 4]
     installation.verify_history()
+
+
+def test_isolated_node_checks_an_upgrade_only_if_a_peer_has_upgraded(start_cluster):
+    site = Site(start_cluster("--tls", "--forecast-horizon=0s", plant=PLANT))
+    site.add_token("contractor", "admin")
+    client = site.connect("contractor", 4)
+    assert client.send_until_decided("GET", "/v1/tokens").status == 200
+    site.cluster.kill_node(4)
+    site.create_python_client("admin").revoke_token("contractor")
+    for node in range(4):
+        site.cluster.kill_node(node)
+    site.cluster.start_node(4)
+    wait_until(lambda: client.send_request("GET", "/v1/node").status in (200, 401))
+    path = "/v1/node/upgrade?id=7"
+
+    assert client.send_request("PUT", path).status != 200
+    assert client.send_request("POST", path).status != 204
+
+    run_twinwarp(
+        *("cluster", "start-node", "--data-dir", site.cluster.directory, "--node", 0),
+        binary=NEXT_BINARY,
+    )
+    wait_until(lambda: site.connect("admin", 4).send_request("PUT", path).status == 200)
