@@ -232,26 +232,29 @@ void CopyChecker::check_deletions(const Disk& disk, const WriteBatch& batch) {
         (find_sealed_instants(disk, lp) + find_tail_instants(disk, lp) -
          find_sealed_instants(changed_disk, lp) - kept_tail) &
         create_interval(std::max(floor, kSimulationStart), commit_time);
-    if (const auto old = old_commit_times_.find(&disk);
-        old != old_commit_times_.end()) {
-      deleted &= create_interval(kSimulationStart, old->second);
-    }
-    const auto check_copies = [&](int count, std::string_view description) {
+    const auto check_copies = [&](const InstantSet& instants, int count,
+                                  std::string_view description) {
       const InstantSet scarce = find_scarce_instants(
-          deleted, lp, count > 1 ? written_disks : disks, count, count > 1);
+          instants, lp, count > 1 ? written_disks : disks, count, count > 1);
       if (scarce.empty()) return;
       report_violation(Violation("P1: a node deleted {} of LP {} from {} to {}",
                                  description, lp,
                                  format_offset(boost::icl::first(scarce)),
                                  format_offset(boost::icl::last(scarce))));
     };
-    if (cluster_.get_environment().get_time() > last_deletion_deadline_)
-      check_copies(1, "the last copy");
+    if (cluster_.get_environment().get_time() > last_deletion_deadline_) {
+      const auto old = old_commit_times_.find(&disk);
+      check_copies(
+          old == old_commit_times_.end()
+              ? deleted
+              : deleted & create_interval(kSimulationStart, old->second),
+          1, "the last copy");
+    }
     // The log does not show how much of the end of a lagging tail is final.
     if (!kept_tail.empty())
       deleted &=
           create_interval(kSimulationStart, boost::icl::first(kept_tail));
-    check_copies(3, "one of three copies");
+    check_copies(deleted, 3, "one of three copies");
   }
 }
 
