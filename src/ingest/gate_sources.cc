@@ -89,6 +89,7 @@ void GateSources::record_reading(const std::string& source,
     binding.polls = {};
   }
   binding.last_time = reading.time;
+  binding.epoch = view_.configuration.epoch();
   binding.last_number = find_number(reading.value);
   // After take_poll_outages, the entry is no longer in polled_sensors_.
   if (poll_interval > 0) polled_sensors_.insert(reading.sensor);
@@ -106,6 +107,11 @@ Duration GateSources::detect_polls(Binding& binding,
                                    const Reading& reading) const {
   const Duration known_interval = binding.entry.poll_interval();
   const Duration interval = reading.time - binding.last_time;
+  // Another primary may have stored the previous reading.
+  if (known_interval > 0 && binding.epoch != view_.configuration.epoch()) {
+    binding.polls.resume_polls(known_interval);
+    return known_interval;
+  }
   if (interval == 0) return known_interval;
   const std::optional<double> number = find_number(reading.value);
   // The other repeated values are events.
@@ -114,9 +120,9 @@ Duration GateSources::detect_polls(Binding& binding,
       (*number == 0 || context_.model.model->is_counter_sensor(reading.sensor));
   if (!binding.polls.record_reading(interval, is_repeat)) return 0;
   // Each change rewrites a page, so jitter must cause none.
-  const bool has_changed =
-      interval > 2 * known_interval || 2 * interval < known_interval;
-  return has_changed ? interval : known_interval;
+  return PollDetector::matches_stored_interval(interval, known_interval)
+             ? known_interval
+             : interval;
 }
 
 Time GateSources::get_poll_deadline(const Binding& binding) const {

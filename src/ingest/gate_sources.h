@@ -84,6 +84,8 @@ class GateSources {
     // The value of that reading, if this node has stored it and it is a number.
     std::optional<double> last_number;
     PollDetector polls;
+    // In which this node has last recorded a reading.
+    std::uint64_t epoch = 0;
     // The key in pages_, once it has been stored.
     std::optional<std::uint64_t> page_number;
   };

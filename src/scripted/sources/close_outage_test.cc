@@ -295,5 +295,21 @@ TEST_F(CloseOutageTest, ANewPrimaryContinuesTheTimeoutOfAPolledSensor) {
   EXPECT_TRUE(has_outage());
 }
 
+TEST_F(CloseOutageTest, ANewPrimaryContinuesARunOfPolls) {
+  ScriptedCluster& cluster = start_cluster({.lps_per_node = 2});
+  const Time start_time = cluster.get_time();
+  for (int index = 1; index <= 15; ++index) {
+    const Time time = start_time + index * 5 * kSecond;
+    cluster.run_for(time - cluster.get_time());
+    const Reading reading{time, kGateSensor, 0, Value::from_number(0)};
+    ASSERT_TRUE(write_batch(2, {.readings = {reading}}).ok());
+    if (index == 12) cluster.stop_nodes({0, 1});
+  }
+  cluster.run_for(15 * kSecond);
+  EXPECT_FALSE(has_outage());
+  cluster.run_for(10 * kSecond);
+  EXPECT_TRUE(has_outage());
+}
+
 }  // namespace
 }  // namespace twinwarp::scripted
