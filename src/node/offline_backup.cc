@@ -150,10 +150,17 @@ absl::StatusOr<BackupArchive> copy_complete_times(
     OfflineHistory& history, const fs::path& directory,
     const RecordCopier& copy_records) {
   const BackupArchive cluster = describe_disks(history, directory);
-  absl::StatusOr<BackupArchive> archive = BackupArchive::open(directory);
+  absl::StatusOr<BackupArchive> archive =
+      BackupArchive::open(directory, &cluster.genesis);
   if (!absl::IsNotFound(archive.status())) {
     TWINWARP_RETURN_IF_ERROR(archive.status());
     TWINWARP_RETURN_IF_ERROR(check_same_cluster(*archive, cluster));
+    // If the genesis is lost, only the files name their cluster.
+    if (const auto digest =
+            compute_backup_digest(*archive, archive->interval.last_time);
+        absl::IsFailedPrecondition(digest.status())) {
+      return digest.status();
+    }
   }
   BackupCopier copier = create_offline_copier(history, cluster, copy_records);
   for (const auto& times : history.find_complete_times()) {
@@ -276,11 +283,15 @@ absl::Status copy_voter_records(const OfflineHistory& history,
                  disk->get_name(), damaged_count);
     }
   }
-  TWINWARP_ASSIGN_OR_RETURN(pb::SeriesClaims saved,
-                            archive.read_series_claims());
-  merge_claims(std::move(saved));
+  const absl::StatusOr<pb::SeriesClaims> saved = archive.read_series_claims();
+  if (absl::IsDataLoss(saved.status())) {
+    fmt::print(stderr, "warning: {}\n", std::string(saved.status().message()));
+  } else {
+    TWINWARP_RETURN_IF_ERROR(saved.status());
+    merge_claims(*saved);
+  }
   const pb::SeriesClaims claims = list_claims(merged);
-  if (!claims.claims().empty())
+  if (!claims.claims().empty() || !saved.ok())
     TWINWARP_RETURN_IF_ERROR(archive.write_series_claims(claims));
   TWINWARP_ASSIGN_OR_RETURN(std::set<std::string> names,
                             list_record_files(archive.directory));
@@ -343,6 +354,8 @@ absl::StatusOr<OfflineBackup> back_up_stopped_nodes(
         "the disks of further nodes, also old or damaged ones");
   }
   if (!record_status) {
+    // No step has replaced a lost genesis.
+    TWINWARP_RETURN_IF_ERROR(archive->write_genesis());
     copy_records(*archive);
     TWINWARP_RETURN_IF_ERROR(archive->write_manifest());
   }

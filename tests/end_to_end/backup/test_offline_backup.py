@@ -139,6 +139,16 @@ def test_run_that_has_written_no_manifest_is_continued(
     killed.check_restored_history(start_cluster, backup, *list_intervals(result))
 
 
+def test_damaged_genesis_and_claims_are_written_again(killed, start_cluster, tmp_path):
+    backup = tmp_path / "backup"
+    expected = json.loads(run_offline_backup([killed.root], backup).stdout)
+    for name in ("genesis", "series-claims"):
+        (backup / name).write_bytes(b"damaged")
+    result = json.loads(run_offline_backup([killed.root], backup).stdout)
+    assert result == expected
+    killed.check_restored_history(start_cluster, backup, *list_intervals(result))
+
+
 def test_lost_segments_are_named(killed, start_cluster, tmp_path):
     disks = killed.copy_disks(tmp_path)
     for directory in tmp_path.glob("node-*/database/segments/3"):
