@@ -19,7 +19,6 @@ The fixes of version 6 added further cases, which their authors read from the co
 | Repeated overloads can exceed `memory_budget`, since queries, repairs, backups and the log hold a whole compressed segment or tail | [overload_exceeds_memory](bugs/overload_exceeds_memory.md) |
 | The lag can grow with orders that a change's check has missed, or with a query step that decodes a large checkpoint | [faster_line_with_large_plan](bugs/faster_line_with_large_plan.md), [large_states_block_protocol_thread](bugs/large_states_block_protocol_thread.md) |
 | An epoch with another cause during a drain may wait for the copy of a tail | [move_replaces_quorum_of_log](bugs/move_replaces_quorum_of_log.md) |
-| Two simultaneous `declare-lost` commands that together exceed the limit both fail, and each has declared one node (two of three runs) | [refused_declaration_declares_first_node](bugs/refused_declaration_declares_first_node.md) |
 
 The remaining cases of orders and sparse sensors belong to the known issues on those topics,
 whose tests show only some of them.

@@ -366,6 +366,29 @@ bool Coordinator::may_declare_lost(std::set<NodeIndex> nodes) const {
   return is_within_fault_model(create_zone_map(activated), nodes);
 }
 
+// Concurrent commands would otherwise each declare some nodes, and then fail.
+absl::Status Coordinator::admit_declaration(
+    const pb::DeclareLostRequest& request) {
+  std::set<NodeIndex> nodes(request.command_nodes().begin(),
+                            request.command_nodes().end());
+  nodes.insert(request.node());
+  if (!may_declare_lost(nodes)) {
+    return absl::FailedPreconditionError(
+        fmt::format("nodes [{}] cannot be declared lost in addition to nodes "
+                    "[{}]; the limit is two nodes, or one zone",
+                    fmt::join(nodes, ", "), fmt::join(get_lost_nodes(), ", ")));
+  }
+  const Time now = context_.get_running_time();
+  for (const auto& [node, time] : state_.announced_loss_times) {
+    if (now - time < 2 * kRequestTimeout) nodes.insert(node);
+  }
+  if (!may_declare_lost(nodes))
+    return absl::UnavailableError("another command is declaring nodes lost");
+  for (const NodeIndex node : request.command_nodes())
+    state_.announced_loss_times[node] = now;
+  return absl::OkStatus();
+}
+
 void Coordinator::write_declaration(const pb::DeclareLostRequest& request,
                                     Callback<pb::LostNode> reply) {
   const NodeIndex node = request.node();
@@ -381,11 +404,9 @@ void Coordinator::write_declaration(const pb::DeclareLostRequest& request,
     return reply(absl::AbortedError(fmt::format(
         "the declaration for node {} was delayed for too long", node)));
   }
-  if (!is_declared && !may_declare_lost({node})) {
-    return reply(absl::FailedPreconditionError(
-        fmt::format("node {} cannot be declared lost in addition to nodes "
-                    "[{}]; the limit is two nodes, or one zone",
-                    node, fmt::join(get_lost_nodes(), ", "))));
+  if (!is_declared) {
+    if (absl::Status status = admit_declaration(request); !status.ok())
+      return reply(std::move(status));
   }
   auto done = [lost, reply = std::move(reply)] { reply(lost); };
   if (is_declared) return proposer_.confirm_leadership(std::move(done));

@@ -142,6 +142,7 @@ class Coordinator {
   void record_backup(const pb::SettingsChange& change,
                      Callback<pb::Settings> reply);
   bool may_declare_lost(std::set<NodeIndex> nodes) const;
+  absl::Status admit_declaration(const pb::DeclareLostRequest& request);
   void write_declaration(const pb::DeclareLostRequest& request,
                          Callback<pb::LostNode> reply);
   void free_disk_space();

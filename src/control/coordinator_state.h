@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -65,6 +66,9 @@ struct CoordinatorState {
   Time change_time = kInfinitePast;
   // The running time of the last activation that may have followed an eviction.
   std::optional<Time> eviction_time;
+  // By node: the last running time at which an accepted declaration of a loss
+  // had it in its command_nodes.
+  std::map<NodeIndex, Time> announced_loss_times;
 };
 
 }  // namespace twinwarp

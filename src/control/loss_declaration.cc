@@ -73,15 +73,16 @@ void send_declaration(const NodeContext& context,
 // Gets the node's disk and a fence, and then acts like send_fenced_request.
 void record_declaration(const NodeContext& context,
                         CoordinatorClient& coordinator, NodeIndex node,
-                        Time deadline, const RequestCheck& check_awaited,
+                        const std::set<NodeIndex>& command_nodes, Time deadline,
+                        const RequestCheck& check_awaited,
                         const StatusCallback& done) {
   const auto handle_reply =
       [=, &context, &coordinator](const absl::StatusOr<pb::LostNode>& reply) {
         if (!absl::IsAborted(reply.status())) return done(reply.status());
         if (context.get_running_time() >= deadline)
           return done(absl::UnavailableError(reply.status().message()));
-        record_declaration(context, coordinator, node, deadline, check_awaited,
-                           done);
+        record_declaration(context, coordinator, node, command_nodes, deadline,
+                           check_awaited, done);
       };
   pb::DeclarationDraftRequest request;
   request.set_node(node);
@@ -93,6 +94,8 @@ void record_declaration(const NodeContext& context,
             draft.ok() ? check_awaited() : draft.status();
         if (!status.ok()) return done(status);
         pb::DeclareLostRequest declaration = *draft;
+        declaration.mutable_command_nodes()->Assign(command_nodes.begin(),
+                                                    command_nodes.end());
         declaration.set_deadline(draft->fence().issue_time() + deadline -
                                  context.get_running_time());
         send_declaration<pb::LostNode>(context, coordinator, declaration,
@@ -117,6 +120,7 @@ void check_node_absent(const NodeContext& context, NodeIndex node,
 void declare_node_lost(const NodeContext& context,
                        CoordinatorClient& coordinator, NodeIndex node,
                        std::uint64_t command_id,
+                       const std::set<NodeIndex>& command_nodes,
                        const RequestCheck& check_awaited, StatusCallback done) {
   const Time deadline = context.get_running_time() + kRequestTimeout;
   check_node_absent(
@@ -128,8 +132,8 @@ void declare_node_lost(const NodeContext& context,
           if (voter != node && context.voters.contains_node(node))
             notify_voter(context, voter, node, command_id, check_awaited);
         }
-        record_declaration(context, coordinator, node, deadline, check_awaited,
-                           done);
+        record_declaration(context, coordinator, node, command_nodes, deadline,
+                           check_awaited, done);
       });
 }
 

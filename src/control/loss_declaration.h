@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "cluster/coordinator_client.h"
 #include "cluster/node_context.h"
 #include "flow/request_control.h"
@@ -18,6 +20,7 @@ void check_node_absent(const NodeContext& context, NodeIndex node,
 void declare_node_lost(const NodeContext& context,
                        CoordinatorClient& coordinator, NodeIndex node,
                        std::uint64_t command_id,
+                       const std::set<NodeIndex>& command_nodes,
                        const RequestCheck& check_awaited, StatusCallback done);
 
 }  // namespace twinwarp

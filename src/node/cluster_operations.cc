@@ -216,15 +216,17 @@ absl::Status send_declarations(const ClientOptions& options,
   return outcome;
 }
 
-absl::Status check_lost_nodes(const ClientOptions& options,
-                              const std::set<NodeIndex>& nodes,
-                              Duration timeout) {
+// Returns false for the nodes of an earlier release, which refuse the
+// parameter.
+absl::StatusOr<bool> check_lost_nodes(const ClientOptions& options,
+                                      const std::set<NodeIndex>& nodes,
+                                      Duration timeout) {
   const absl::Status status = retry_until_available(
       [&] { return send_declarations(options, nodes, "dry_run=1"); }, timeout);
-  // The nodes of an earlier release refuse the parameter.
-  return absl::StrContains(status.message(), "unknown query parameter")
-             ? absl::OkStatus()
-             : status;
+  if (absl::StrContains(status.message(), "unknown query parameter"))
+    return false;
+  TWINWARP_RETURN_IF_ERROR(status);
+  return true;
 }
 
 }  // namespace
@@ -438,12 +440,15 @@ absl::Status declare_nodes_lost(HttpClient& client,
           fmt::join(lost_nodes, ", ")));
     }
   }
-  if (distinct_nodes.size() > 1) {
-    TWINWARP_RETURN_IF_ERROR(
-        check_lost_nodes(client.get_options(), distinct_nodes, timeout));
-  }
   // The register may need all of the declarations before it can record one.
-  const std::string query = fmt::format("command_id={}", generate_random_id());
+  std::string query = fmt::format("command_id={}", generate_random_id());
+  if (distinct_nodes.size() > 1) {
+    TWINWARP_ASSIGN_OR_RETURN(
+        const bool is_checked,
+        check_lost_nodes(client.get_options(), distinct_nodes, timeout));
+    if (is_checked)
+      query += fmt::format("&command_nodes={}", fmt::join(distinct_nodes, ","));
+  }
   return retry_until_available(
       [&] {
         return send_declarations(client.get_options(), distinct_nodes, query);

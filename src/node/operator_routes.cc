@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "absl/strings/numbers.h"
+#include "absl/strings/str_split.h"
 #include "api/admin/settings_json.h"
 #include "cluster/settings.h"
 #include "http/request_parsing.h"
@@ -121,6 +122,23 @@ absl::Status set_drained(TwinNode& twin, const HttpRequest& request,
   });
 }
 
+absl::StatusOr<std::set<NodeIndex>> parse_command_nodes(
+    const HttpRequest& request) {
+  std::set<NodeIndex> nodes;
+  const auto parameter = request.query.find("command_nodes");
+  if (parameter == request.query.end()) return nodes;
+  for (const auto text : absl::StrSplit(parameter->second, ',')) {
+    NodeIndex node = 0;
+    if (!absl::SimpleAtoi(text, &node)) {
+      return absl::InvalidArgumentError(fmt::format(
+          "command_nodes={} must be node indexes, separated by commas",
+          quote_text(parameter->second)));
+    }
+    nodes.insert(node);
+  }
+  return nodes;
+}
+
 absl::Status declare_lost(TwinNode& twin, const HttpRequest& request,
                           const Responder& responder) {
   TWINWARP_ASSIGN_OR_RETURN(
@@ -128,12 +146,14 @@ absl::Status declare_lost(TwinNode& twin, const HttpRequest& request,
       parse_integer_parameter(request, "command_id", 0, UINT64_MAX));
   TWINWARP_ASSIGN_OR_RETURN(const auto dry_run,
                             parse_integer_parameter(request, "dry_run", 0, 1));
+  TWINWARP_ASSIGN_OR_RETURN(const std::set<NodeIndex> command_nodes,
+                            parse_command_nodes(request));
   return change_node(twin, request, [&](TwinService& service, NodeIndex node) {
     const StatusCallback done =
         respond_with_status(responder, absl::StatusCode::kInvalidArgument);
     if (dry_run == 1U) return service.check_lost_node(node, done);
     service.declare_lost(node, done, command_id.value_or(0),
-                         responder.get_client()->check_awaited);
+                         responder.get_client()->check_awaited, command_nodes);
   });
 }
 
@@ -186,12 +206,13 @@ void add_operator_routes(Router& router, NodeIndex index, const ZoneMap& zones,
                       .audit = Audit::kDespiteOutage,
                       .handler = bind_twin(set_drained)});
   }
-  router.add_route({.method = "PUT",
-                    .pattern = "/v1/nodes/{index}/lost",
-                    .query_parameters = {"command_id", "dry_run"},
-                    .confirmation = Confirmation::kNone,
-                    .audit = Audit::kDespiteOutage,
-                    .handler = bind_twin(declare_lost)});
+  router.add_route(
+      {.method = "PUT",
+       .pattern = "/v1/nodes/{index}/lost",
+       .query_parameters = {"command_id", "command_nodes", "dry_run"},
+       .confirmation = Confirmation::kNone,
+       .audit = Audit::kDespiteOutage,
+       .handler = bind_twin(declare_lost)});
 }
 
 }  // namespace twinwarp

@@ -308,9 +308,10 @@ void LiveTwin::check_lost_node(NodeIndex node, StatusCallback done) {
 
 void LiveTwin::declare_lost(NodeIndex node, StatusCallback done,
                             std::uint64_t command_id,
-                            RequestCheck check_awaited) {
-  declare_node_lost(context_, operator_client_, node, command_id, check_awaited,
-                    std::move(done));
+                            RequestCheck check_awaited,
+                            const std::set<NodeIndex>& command_nodes) {
+  declare_node_lost(context_, operator_client_, node, command_id, command_nodes,
+                    check_awaited, std::move(done));
 }
 
 template <typename Request>

@@ -100,8 +100,8 @@ class LiveTwin : public TwinService {
                    RequestCheck check_awaited) override;
   void check_lost_node(NodeIndex node, StatusCallback done) override;
   void declare_lost(NodeIndex node, StatusCallback done,
-                    std::uint64_t command_id,
-                    RequestCheck check_awaited) override;
+                    std::uint64_t command_id, RequestCheck check_awaited,
+                    const std::set<NodeIndex>& command_nodes) override;
   void set_missing_record_count(std::uint64_t count,
                                 ReplicatedTable table) override {
     state_.missing_record_count +=

@@ -182,10 +182,12 @@ class TwinService {
 
   // Lets recovery continue without the absent `node`, which then counts as a
   // fault. Fails with kFailedPrecondition if it responds. After a power cut,
-  // successive calls with one `command_id` combine.
+  // successive calls with one `command_id` combine. The limit on faults applies
+  // to all `command_nodes`.
   virtual void declare_lost(NodeIndex node, StatusCallback done,
                             std::uint64_t command_id = 0,
-                            RequestCheck check_awaited = absl::OkStatus) = 0;
+                            RequestCheck check_awaited = absl::OkStatus,
+                            const std::set<NodeIndex>& command_nodes = {}) = 0;
 
   // A higher layer has yet to copy `count` replicated records to this node.
   // They count as missing segments, so the cluster is not repaired meanwhile.

@@ -65,6 +65,34 @@ TEST_F(LostNodeLimitTest, ThirdDeclarationIsNeitherAdvisedNorAccepted) {
   EXPECT_TRUE(wait_for_commit(0));
 }
 
+TEST_F(LostNodeLimitTest, AConcurrentCommandDoesNotSplitAnother) {
+  ScriptedCluster& cluster = start_cluster({.node_count = 9});
+  cluster.stop_nodes({5, 6, 7, 8});
+  cluster.run_for(20 * kSecond);
+  const auto declare_node = [&](NodeIndex node,
+                                const std::set<NodeIndex>& command_nodes) {
+    return cluster
+        .wait_for_result(start_future<bool>([&](const auto& done) {
+          cluster.get_service(0).declare_lost(
+              node,
+              [done](const absl::Status& status) {
+                status.ok() ? done(true) : done(status);
+              },
+              /*command_id=*/0, absl::OkStatus, command_nodes);
+        }))
+        .status()
+        .code();
+  };
+
+  ASSERT_EQ(declare_node(5, {5, 6}), absl::StatusCode::kOk);
+  EXPECT_EQ(declare_node(7, {7, 8}), absl::StatusCode::kFailedPrecondition);
+  EXPECT_EQ(declare_node(7, {}), absl::StatusCode::kUnavailable);
+  EXPECT_THAT(read_status(0).lost_nodes(), ElementsAre(5));
+
+  // The first command has ended without its second request.
+  EXPECT_EQ(declare_until_decided(7), absl::StatusCode::kOk);
+}
+
 TEST_F(LostNodeLimitTest, AllNodesOfOneZoneMayBeDeclaredLost) {
   ClusterOptions options{.node_count = 9};
   options.zones = {"a", "a", "a", "b", "b", "b", "c", "c", "c"};

@@ -55,7 +55,7 @@ MUTATIONS = [
     Mutation(
         "declare_any_number_of_nodes_lost",
         "control/coordinator.cc",
-        "!may_declare_lost({node})",
-        "ORIGINAL && !MUTANT",
+        "nodes.insert(request.node());",
+        "ORIGINAL if (MUTANT) return absl::OkStatus();",
     ),
 ]
