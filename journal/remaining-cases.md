@@ -13,6 +13,7 @@ The fixes of version 6 added further cases, which their authors read from the co
 | A hold that ends within about 250 ms after a node has become a primary can leave a sensor unmarked, or mark it for its former source | [crash_loses_gate_binding](bugs/crash_loses_gate_binding.md) |
 | A sensor that another source still feeds can get an outage: if an epoch begins between a `DELETE` and its commit, at the clean stop of a redundant connector, at any expiry after an upgrade until it reports, or if an area token holds under its writer's name | [outage-sources](outage-sources.md) |
 | After a power loss of the bridge's machine without `--will-topic`, the death of a QoS 0 or Sparkplug sensor that is no KPI sensor can be dropped | [mqtt_publishers_and_restarts](bugs/mqtt_publishers_and_restarts.md) |
+| An OPC UA bridge that is killed during a backlog of several messages, after a clean stop, starts no outage | [opcua_kill_before_hold](bugs/opcua_kill_before_hold.md) |
 | An OPC UA backlog in one message that takes over `max_hold` + 7 s can cost the hold | [opcua_reconnects_and_gaps](bugs/opcua_reconnects_and_gaps.md) |
 | `feed` misses a resend or correction whose response is lost, if it is sealed and the primary restarts before the retry | [feed_misses_resends_of_late_readings](bugs/feed_misses_resends_of_late_readings.md) |
 | An edit within 64 jobs of the upgrade to version 6 keeps a line's outdated cycle factor | [estimates_outlive_their_origin](bugs/estimates_outlive_their_origin.md) |

@@ -4,6 +4,7 @@
 - **Symptom.** The `fault` sensor kept the value of the first response for good, and that time counted as observed.
 - **Cause.** The bridge stored values one response before its first watermark. The cluster logs the silence only of a source that holds or has lost its hold.
 - **Fix.** Any other bridge starts a hold at the commit point before it stores a connection's first values, as the MQTT bridge does after a reconnect.
-- **Test.** `test_kill_before_the_second_response_is_an_outage`.
-- **Cost.** One request for the status. After a clean stop, commit waits for the next start's backlog, within the limits of `max_hold`; not measured.
-- **Limit.** A commit point that is over 2 s old, as with a larger `lateness`, starts no hold.
+- **Undone.** That hold before a backlog of several messages. A restart with 120,000 queued values took the plant's lag from 1.3 to 11.1 s, and to 2.5 s with a hold before only the last message (one run each, on a loaded machine).
+- **Tests.** `test_kill_before_the_second_response_is_an_outage` and `test_only_a_connection_without_a_backlog_holds_before_its_values`.
+- **Cost.** One request for the status, and commit waits for the first message.
+- **Limit.** A kill during such a backlog, after a clean stop, starts no outage. A commit point that is over 2 s old, as with a larger `lateness`, starts no hold.

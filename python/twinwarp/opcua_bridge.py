@@ -361,6 +361,8 @@ class OpcUaBridge:
                 )
                 continue
             messages = await self._collect_messages(client, result, timeout)
+            # A hold during a backlog would stall commit for the whole plant.
+            may_lack_hold &= not result.MoreNotifications
             if messages and may_lack_hold:
                 await self._run_in_worker(client, subscription, self._start_hold)
                 may_lack_hold = False

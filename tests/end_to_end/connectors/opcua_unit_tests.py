@@ -61,6 +61,26 @@ class BridgeTest(unittest.TestCase):
         messages = [result.NotificationMessage]
         return self.bridge._store_messages(result, messages, queue_size, 10 * SECOND)
 
+    def test_only_a_connection_without_a_backlog_holds_before_its_values(self) -> None:
+        self.writer.hold_at_commit_point.return_value = 0
+        self.writer.get_wait_seconds.return_value = 0
+        self.bridge._progress.needs_current_values = True
+        self.bridge._save_progress = mock.Mock()
+        for has_backlog in (True, False):
+            self.bridge._progress.next_number = 1
+            responses = [
+                ua.PublishResponse(Parameters=create_result(number, number))
+                for number in (1, 2)
+            ]
+            responses[0].Parameters.MoreNotifications = has_backlog
+            client = mock.AsyncMock()
+            client.fetch_publish_response.side_effect = [*responses, OSError()]
+            with self.assertRaises(OSError):
+                subscription = Subscription(1, 1, 9)
+                asyncio.run(self.bridge._forward_notifications(client, subscription))
+            hold_count = self.writer.hold_at_commit_point.call_count
+            self.assertEqual(hold_count, 0 if has_backlog else 1)
+
     def test_overflow_is_bad_quality_from_the_previous_value_on(self) -> None:
         self.store_result(create_result(1, 1), queue_size=1)
         self.store_result(create_result(2, 5, status=0x480))
