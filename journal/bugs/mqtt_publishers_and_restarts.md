@@ -12,3 +12,4 @@ A publisher that enters its deadband and one that starts to buffer both fall sil
 among many is now refused as late, and archived, if it stalls within its first 30 s.
 
 - **Cost.** With `--will-topic`, one `fdatasync` for each batch; its effect on throughput was not measured.
+- **Not built.** That sync for Sparkplug and QoS 0. It would put a slow disk into the latency of every reading of those bridges, for a death that follows a power loss before the device's next value, and only of a sensor that is no KPI sensor.
