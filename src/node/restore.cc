@@ -211,15 +211,15 @@ pb::Readings create_gap_readings(const Model& model, const Segment& tail,
   }
   pb::Readings readings;
   for (const auto& [sensor, type] : last_types) {
-    if (type != Value::Type::kBadQuality && model.has_sensor(sensor) &&
-        model.is_outage_logged(sensor)) {
-      // The backup lacks the sources, so a gate may not share that of a sensor.
-      const std::uint32_t sequence = model.is_silence_significant(sensor)
-                                         ? kLostHoldSequence
-                                         : kSeparateOutageSequence;
-      append_reading({time + 1, sensor, sequence, Value::from_bad_quality()},
-                     readings);
-    }
+    if (!model.has_sensor(sensor) || !model.is_outage_logged(sensor)) continue;
+    const bool is_gate = model.is_silence_significant(sensor);
+    if (is_gate && type == Value::Type::kBadQuality) continue;
+    // The backup lacks the sources, so a gate may not share that of a sensor.
+    // That also holds for a sensor whose outage has begun earlier.
+    append_reading({time + 1, sensor,
+                    is_gate ? kLostHoldSequence : kSeparateOutageSequence,
+                    Value::from_bad_quality()},
+                   readings);
   }
   return readings;
 }

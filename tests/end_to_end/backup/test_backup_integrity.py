@@ -242,7 +242,10 @@ def test_gap_after_a_restore_is_no_production_stop(one_node, start_cluster, tmp_
     run_twinwarp("verify", "--url", restored.url)
 
 
-def test_gate_ends_no_other_outage_after_a_restore(start_cluster, tmp_path):
+@pytest.mark.parametrize("is_source_deleted", [False, True])
+def test_gate_ends_no_other_outage_after_a_restore(
+    start_cluster, tmp_path, is_source_deleted
+):
     fault = {"name": "gun.fault", "object": "gun", "kind": "fault"}
     plant = PLANT | {"sensors": [*PLANT["sensors"], fault]}
     cluster = start_cluster(*OPTIONS, plant=plant, node_count=1)
@@ -253,6 +256,18 @@ def test_gate_ends_no_other_outage_after_a_restore(start_cluster, tmp_path):
         response = cluster.send_until_decided("POST", "/v1/readings", body)
         return not response.json["refused"] and reading["time"]
 
+    def send_values_of_one_source():
+        instant = time.time_ns() + SECOND
+        values = {"gun.fault": 0, "gun.count": instant // SECOND}
+        readings = [{"sensor": x, "time": instant, "value": values[x]} for x in values]
+        body = {"source": "plc", "readings": readings}
+        response = cluster.send_until_decided("POST", "/v1/readings", body)
+        return not response.json["refused"] and instant
+
+    def is_fault_sensor_marked():
+        sensors = cluster.get_json("/v1/objects/gun")["state"]["sensors"]
+        return "bad_quality_at" in sensors["gun.fault"]
+
     def measure_observed_share():
         commit_counter_readings(cluster)
         end_time = cluster.get_commit_point()
@@ -261,6 +276,10 @@ def test_gate_ends_no_other_outage_after_a_restore(start_cluster, tmp_path):
 
     cluster.wait_for_commit(wait_until(send_fault_value))
     assert measure_observed_share() == 1
+    if is_source_deleted:
+        cluster.wait_for_commit(wait_until(send_values_of_one_source))
+        assert cluster.send_until_decided("DELETE", "/v1/sources/plc").status == 204
+        wait_until(is_fault_sensor_marked)
     create_backup(cluster, tmp_path)
     cluster = start_cluster(backup=tmp_path, node_count=1)
 
