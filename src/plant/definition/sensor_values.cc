@@ -1,5 +1,9 @@
 #include "plant/definition/sensor_values.h"
 
+#define XXH_INLINE_ALL
+#include <xxhash.h>
+
+#include <algorithm>
 #include <cmath>
 #include <nlohmann/json.hpp>
 #include <string>
@@ -38,6 +42,16 @@ std::string normalize_tag(std::string_view text) {
     return letter == '-' || letter == '_' || letter == ' ';
   });
   return normalized;
+}
+
+// PLCs pad with spaces or NUL, and scanners frame an ID with STX and ETX.
+std::string strip_padding(std::string_view text) {
+  const auto is_padding = [](char letter) {
+    return letter == ' ' || absl::ascii_iscntrl(letter);
+  };
+  while (!text.empty() && is_padding(text.front())) text.remove_prefix(1);
+  while (!text.empty() && is_padding(text.back())) text.remove_suffix(1);
+  return std::string(text);
 }
 
 }  // namespace
@@ -91,8 +105,7 @@ std::string_view describe_valid_values(SensorKind kind) {
 std::optional<PartId> parse_body_id(const Value& value) {
   const std::string text =
       value.get_type() == Value::Type::kString
-          ? std::string(
-                absl::StripAsciiWhitespace(convert_to_absl(value.get_string())))
+          ? strip_padding(value.get_string())
           : std::to_string(static_cast<std::uint64_t>(value.get_number()));
   const std::string normalized = normalize_tag(text);
   if (normalized.find_first_not_of('0') == std::string::npos ||
@@ -100,7 +113,10 @@ std::optional<PartId> parse_body_id(const Value& value) {
     return std::nullopt;
   }
   if (find_name<std::size_t>(kFailedReadTags, normalized)) return kFailedReadId;
-  return PartId::parse_text(text).value_or(kFailedReadId);
+  if (const auto id = PartId::parse_text(text)) return id;
+  if (std::ranges::none_of(text, absl::ascii_isdigit)) return kFailedReadId;
+  // The next body's ID must differ from this one, although neither is usable.
+  return PartId{.high = 0, .low = XXH3_64bits(text.data(), text.size()) | 2U};
 }
 
 bool is_null_marker(std::string_view text) {

@@ -26,6 +26,11 @@ std::string_view describe_valid_values(SensorKind kind);
 // Stands for a body whose tag could not be read. No text has this ID.
 inline constexpr PartId kFailedReadId = {.high = 0, .low = 1};
 
+// Also true for an ID that breaks PartId::kSyntax, whose `low` is then a hash.
+inline bool is_failed_read(const PartId& id) {
+  return id.high == 0 && id.low != 0;
+}
+
 // Returns nothing for the value of an empty register.
 std::optional<PartId> parse_body_id(const Value& value);
 

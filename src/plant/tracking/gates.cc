@@ -357,20 +357,21 @@ bool apply_completions(Step& step, const SensorDefinition& sensor,
 bool is_new_sighting(const SensorDefinition& sensor, const GateRecord& gate,
                      const std::optional<PartId>& id) {
   // An empty register separates two failed reads.
-  if (!id) return gate.last_id == kFailedReadId;
+  if (!id) return is_failed_read(gate.last_id);
   return sensor.mode == SignalMode::kEvent || *id != gate.last_id;
 }
 
 // Returns whether the reading reports a part.
 bool apply_sighting(Step& step, const SensorDefinition& sensor,
                     const Value& value) {
-  const std::optional<PartId> id = parse_body_id(value);
+  std::optional<PartId> id = parse_body_id(value);
   GateRecord& gate = modify_gate(step, kReaderGate);
   if (!is_new_sighting(sensor, gate, id)) return false;
   const bool is_first = gate.sensor_count == 0;
   gate.last_id = id.value_or(PartId{});
-  if (!id || (id == kFailedReadId && is_first) || !add_sighting(step, *id))
-    return false;
+  if (!id || (id == kFailedReadId && is_first)) return false;
+  if (is_failed_read(*id)) id = kFailedReadId;
+  if (!add_sighting(step, *id)) return false;
   revoke_unread_job(step, *id);
   observe_gap(step, *id);
   if (is_first) {

@@ -332,6 +332,27 @@ TEST(GateTest, FailedReadAfterAPlcOutageKeepsTheEarlierPassages) {
       20 * kMinute, 92);
 }
 
+TEST(GateTest, PaddedAndUnusableIdsAdmitTheirBodies) {
+  using std::string_literals::operator""s;
+  for (const char* reader : {"in", "weld"}) {
+    for (const std::string& suffix : {"\0\0\0"s, "\x03"s, "-RED-1"s, ";OK"s}) {
+      SCOPED_TRACE(
+          fmt::format("reader={} suffix={}", reader, Json(suffix).dump()));
+      TestPlant plant(format_series({create_station("weld", kMinute)},
+                                    {create_sensor(reader, "body_id")}));
+      // Each ID is polled twice.
+      for (int poll = 0; poll < 16; ++poll) {
+        plant.add_reading(kSecond + poll * kMinute, reader + ".body_id"s,
+                          fmt::format("WVW{:014}", poll / 2 + 1) + suffix);
+      }
+      plant.run_until(17 * kMinute);
+      EXPECT_EQ(get_gate(plant, reader)["sensor_count"], 8);
+      EXPECT_GE(plant.get_totals().shipped, 8);
+      EXPECT_LE(plant.get_totals().shipped, 9);
+    }
+  }
+}
+
 TEST(GateTest, PolledCompletionBitCountsItsRisingEdges) {
   for (const bool starts_low : {true, false}) {
     TestPlant plant = create_weld_line("cycle_complete");
