@@ -164,9 +164,11 @@ bool is_first_decided(const std::vector<StationLoad>& candidates,
   constexpr float kMaxTolerance = 0.3F;
   if (candidates.empty()) return false;
   const StationLoad& first = candidates.front();
-  // With a longer wait, a source, an oven or a pool may set the output.
+  // With a longer wait, a source, an oven, a split or a pool may set the
+  // output.
   if (first.tolerance >= kMaxTolerance ||
-      std::max(first.starved_share, first.blocked_share) >= first.tolerance)
+      std::max(first.starved_share, first.blocked_share) >=
+          first.tolerance - kMinLoadTolerance)
     return false;
   return candidates.size() == 1 ||
          gain_margin > 1 + 100 / std::sqrt(std::max(first.job_count, 1.0F));

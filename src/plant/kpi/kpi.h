@@ -63,6 +63,9 @@ struct ActiveTime {
   std::int64_t down_milliseconds = 0;
 };
 
+// However long the interval, the stores around a station shift its gain.
+inline constexpr double kMinLoadTolerance = 0.08;
+
 // Trivially copyable, without padding.
 struct StationLoad {
   ObjectIndex object = 0;

@@ -45,8 +45,6 @@ std::int64_t StationLoadMeter::compute_load(const ActiveTime& increase) {
 }
 
 StationLoad StationLoadMeter::measure_load(const ActiveTime& increase) {
-  // However long the interval, the stores around a station shift its gain.
-  constexpr double kMinTolerance = 0.08;
   const auto active_time = static_cast<double>(
       std::max<std::int64_t>(increase.milliseconds, 1) * kMillisecond);
   const auto cycle_time = static_cast<double>(
@@ -54,7 +52,7 @@ StationLoad StationLoadMeter::measure_load(const ActiveTime& increase) {
   // Few jobs say little. Downtime comes in few stops, which a shorter cycle
   // does not shorten.
   const double tolerance =
-      kMinTolerance + std::sqrt(cycle_time / active_time) +
+      kMinLoadTolerance + std::sqrt(cycle_time / active_time) +
       static_cast<double>(increase.down_milliseconds * kMillisecond) /
           active_time / 2;
   const std::int64_t unusable_milliseconds =

@@ -138,6 +138,19 @@ TEST(StationLoadTest, BusiestStationIsNotNamedIfAnotherObjectSetsTheOutput) {
   }
 }
 
+TEST(StationLoadTest, StationThatLanesStarveIsNotNamed) {
+  TestPlant plant(format_plant_file(R"(
+      {"name":"check","type":"station","cycle_time":"37s","next":"out"},
+      {"name":"in","type":"source","next":["left","right"],
+       "routing":"percentage","shares":{"left":1,"right":1}},
+      {"name":"left","type":"station","cycle_time":"60s","next":"store"},
+      {"name":"right","type":"station","cycle_time":"60s","next":"store"},
+      {"name":"store","type":"buffer","capacity":20,"next":"check"},
+      {"name":"out","type":"sink"})"),
+                  Mode::kForecast);
+  EXPECT_NE(plant.measure_until(kDay).plant.bottleneck, 0);
+}
+
 TEST(StationLoadTest, ClearlySlowestStationIsTheOnlyCandidate) {
   TestPlant plant(format_two_calendar_plant(true, 20, 50));
   const Kpis kpis = plant.measure_until(8 * kHour).plant;
