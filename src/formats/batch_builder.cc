@@ -7,6 +7,7 @@
 #include <array>
 
 #include "absl/strings/ascii.h"
+#include "base/status.h"
 #include "formats/known_units.h"
 #include "formats/series/field_names.h"
 #include "plant/definition/sensors.h"
@@ -85,12 +86,36 @@ void BatchBuilder::add_invalid(std::string message) {
   batch_.refusals.push_back({.index = index_, .message = std::move(message)});
 }
 
+absl::Status BatchBuilder::check_unit(SensorIndex sensor, Time time,
+                                      std::string_view unit) const {
+  const std::string& declared = get_plant().sensors[sensor].unit;
+  // The plant has only the units of its newest revision.
+  if (declared.empty() ||
+      canonicalize_unit(declared) == canonicalize_unit(unit) ||
+      get_plant().find_revision(time) != get_plant().revision) {
+    return absl::OkStatus();
+  }
+  return absl::InvalidArgumentError(fmt::format(
+      "unit=\"{}\" differs from unit=\"{}\" of sensor=\"{}\"; units are not "
+      "converted",
+      unit, declared, plant::get_sensor_name(get_plant(), sensor, time)));
+}
+
 absl::StatusOr<Value> BatchBuilder::convert_value(SensorIndex sensor,
                                                   const Sample& sample) {
   const RawValue& raw = sample.value;
   const std::optional<TextWithUnit> text = split_unit(get_plant(), sensor, raw);
   absl::StatusOr<Value> value = convert_raw_value(
       get_plant(), sensor, text ? text->number : raw, options_.numbers);
+  if (!text && !sample.stated_unit.empty() &&
+      sensor < get_plant().sensors.size()) {
+    const std::string& declared = get_plant().sensors[sensor].unit;
+    if (!declared.empty() && declared != sample.stated_unit &&
+        is_known_unit(declared) && is_known_unit(sample.stated_unit)) {
+      TWINWARP_RETURN_IF_ERROR(
+          check_unit(sensor, sample.time, sample.stated_unit));
+    }
+  }
   if (!text || !value.ok()) return value;
   // Grafana prints 1200 as "1.20 K", which is also a temperature.
   constexpr auto kMultipliers = std::to_array<std::string_view>(
@@ -104,18 +129,11 @@ absl::StatusOr<Value> BatchBuilder::convert_value(SensorIndex sensor,
   }
   const std::string name =
       plant::get_sensor_name(get_plant(), sensor, sample.time);
+  TWINWARP_RETURN_IF_ERROR(check_unit(sensor, sample.time, text->unit));
   const std::string& declared = get_plant().sensors[sensor].unit;
   const bool is_declared =
       canonicalize_unit(declared) == canonicalize_unit(text->unit) &&
       !declared.empty();
-  // The plant has only the units of its newest revision.
-  if (!declared.empty() && !is_declared &&
-      get_plant().find_revision(sample.time) == get_plant().revision) {
-    return absl::InvalidArgumentError(fmt::format(
-        "unit=\"{}\" differs from unit=\"{}\" of sensor=\"{}\"; units are not "
-        "converted",
-        text->unit, declared, name));
-  }
   if (!is_declared && !is_known_unit(text->unit)) {
     return absl::InvalidArgumentError(fmt::format(
         "value=\"{:.60} {}\" may be an error text; if \"{}\" is a unit, give "

@@ -44,6 +44,8 @@ struct Sample {
   bool is_good = true;
   // If absent, the values of one sensor and time are numbered in input order.
   std::optional<std::uint32_t> sequence;
+  // What a table says beside the value, which may also be no unit, as "avg".
+  std::string_view stated_unit;
 };
 
 // Returns the sequence of `value` after `previous`, which has the same time.
@@ -123,6 +125,9 @@ class BatchBuilder {
   ReadingBatch& get_batch() { return batch_; }
 
  private:
+  // Fails if the sensor declares another unit at `time`.
+  absl::Status check_unit(SensorIndex sensor, Time time,
+                          std::string_view unit) const;
   absl::StatusOr<Value> convert_value(SensorIndex sensor, const Sample& sample);
   void assign_sequence(Reading& reading);
 

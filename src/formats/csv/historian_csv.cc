@@ -103,6 +103,15 @@ class HistorianReader {
     classify_columns();
     find_repeated_time_columns();
     find_context_columns();
+    for (const SkippedColumn& skipped : skipped_columns_) {
+      constexpr auto kNames = std::to_array<std::string_view>(
+          {"unit", "units", "uom", "engunit", "engunits", "einheit"});
+      if (layout_.value && !is_unused_in_wide_table(skipped.column) &&
+          contains_name(kNames,
+                        canonicalize_name(header_.names[skipped.column]))) {
+        unit_column_ = skipped.column;
+      }
+    }
   }
 
   absl::Status check_declared_columns() const {
@@ -160,7 +169,10 @@ class HistorianReader {
 
   void read_row(const CsvRow& row) {
     collector_.start_row(row.number);
-    if (is_units_row(row)) return collector_.add_ignored("row of units");
+    if (is_units_row(row)) {
+      units_row_ = row;
+      return collector_.add_ignored("row of units");
+    }
     check_repeated_times(row);
     if (layout_.value) return read_long_row(row);
     check_unpaired_qualities(row);
@@ -707,12 +719,24 @@ class HistorianReader {
     return is_good.ok();
   }
 
+  std::string_view find_stated_unit(const CsvRow& row,
+                                    std::size_t column) const {
+    if (unit_column_ && !row.get_cell(*unit_column_).empty())
+      return row.get_cell(*unit_column_);
+    std::string_view unit = units_row_.get_cell(column);
+    if (unit.starts_with('[') || unit.starts_with('('))
+      unit = unit.substr(1, unit.find_first_of("])") - 1);
+    if (unit.empty()) unit = header_.units[column];
+    return unit;
+  }
+
   void read_value(const CsvRow& row, const ValueColumn& value,
                   SensorIndex sensor, Sample sample) {
     using plant::SensorKind;
     const std::size_t column = select_value_column(row, value);
     const std::string_view cell = row.get_cell(column);
     sample.value = cell;
+    sample.stated_unit = find_stated_unit(row, column);
     bool has_quality = false;
     for (const QualityColumn& quality :
          value.qualities.empty() ? layout_.qualities : value.qualities) {
@@ -750,6 +774,9 @@ class HistorianReader {
   std::vector<std::size_t> tool_columns_;
   // Those that may name a device; see ContextMonitor.
   std::vector<std::size_t> context_columns_;
+  // Only in a long table.
+  std::optional<std::size_t> unit_column_;
+  CsvRow units_row_;
   // An unused column, and the time column whose name it repeats.
   std::vector<std::pair<std::size_t, std::size_t>> repeated_times_;
 };

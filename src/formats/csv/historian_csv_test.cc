@@ -927,6 +927,24 @@ TEST_F(HistorianCsvTest, UncommonUnitMustBeDeclared) {
   }
 }
 
+TEST_F(HistorianCsvTest, UnitBesideTheValueMustBeTheSensors) {
+  const auto plant = plant::parse_plant(R"({"format": 1,
+    "objects": [{"name": "in", "type": "source", "next": ["out"], "interval": "1s"},
+                {"name": "out", "type": "sink"}],
+    "sensors": [{"name": "a", "object": "in", "kind": "analog", "unit": "A"}]})")
+                         .value();
+  for (const char* table :
+       {"time,a ({0})\n{1},2", "time,a\n,{0}\n{1},2", "time,a\n,[{0}]\n{1},2",
+        "time,tag,value [{0}]\n{1},a,2", "time,tag,value,Unit\n{1},a,2,{0}"}) {
+    for (const std::string_view unit : {"A", "Amps", "avg", "kA"}) {
+      const std::string text =
+          fmt::format(fmt::runtime(table), unit, "2027-01-07T06:00:00Z");
+      const auto file = parse_plant_readings(text, *plant, options);
+      EXPECT_EQ(file.ok(), unit != "kA") << text << file.status();
+    }
+  }
+}
+
 TEST_F(HistorianCsvTest, NameOfAUnitEqualsItsSymbol) {
   const auto plant = plant::parse_plant(R"({"format": 1,
     "objects": [{"name": "in", "type": "source", "interval": "1s",
