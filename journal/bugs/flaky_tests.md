@@ -19,8 +19,19 @@ Each test of the layers with threads ran in its own process, 40 times if it has 
 | `HttpServerTest.AbortedStreamWithoutChunksResetsItsConnection` | The expected reset could arrive before the client's `shutdown`, which then threw. It needs no long stall. | The read reports the reset in either order. | 4 of 40; 0 of 300 |
 | `TcpNetworkTest.PrefersANewDiskToTheMemberThatItWillReplace` | The preference ends 2 s after the successor's last frame, and the test could stall for that long. | The test controls that clock. | 4 of 40; 0 of 300 |
 
+The end-to-end suite ran twice with a library that stalls one thread and one sync of each process for up to 0.4 s, about every 3 s. That causes a failover each second.
+
+| Test | Cause | Fix | Failures before; after |
+|---|---|---|---|
+| `test_max_disorder_derives_the_watermark` | The cluster's time limits a derived watermark, and on a follower it trails wall-clock by a message's delay. The test sent its reading about 1 ms after the reading's time. | It waits until the cluster's time is 1 s later. | 1 of 7, and 1 of 40 without injected stalls; 0 of 40, and 0 of 20 |
+| `test_speculative_reads_are_labeled` | A new scheduler could start its forecast within the 1 s fault of another test's fixture, and rightly predicted a repair. | It waits for a forecast that starts outside the fault. | 2 of 20; 0 of 20 |
+| `test_each_value_is_stored_once` | It needs the primaries to remember heartbeats for 12 s, which a failover ends, [as documented](../../docs/telegraf.md). | Its `failure_timeout` is 20 s. | 6 of 10; 0 of 10 |
+
 **Left as they are**, since they need a load far above that of CI:
 
 - `HttpServerTest.ClientThatSendsOversizedBodyReceivesTheRefusal` fails if a stall exceeds the server's linger timeout of 5 s.
-- `test_third_planner_does_not_wait_for_the_memory_of_time_warp` failed once at a load of 60 on 32 cores. A node's idle-priority threads got no CPU time for 5 s,
+- `test_third_planner_does_not_wait_for_the_memory_of_time_warp` failed at a load of 60 on 32 cores. A node's idle-priority threads got no CPU time for 5 s,
   so the scheduler rightly restarted both long runs, which freed their memory. CI runs this test on an otherwise idle machine.
+- Five further tests of what-ifs count the runs of each engine, and failed once each with injected stalls at a load of over 100. Three were repeated at a lower load, and passed 15 of 15 runs with the same stalls.
+- `test_segment_without_an_intact_copy_blocks_no_drain` needs 10 s without a failover within a minute. `test_feed_regains_its_hold_behind_a_late_backlog` got too few late readings after seven failovers in 7 s.
+- `test_readings_are_stored_exactly_and_exported_in_time_order` counts duplicates, and so fails if a failover interrupts its one request.

@@ -174,7 +174,10 @@ def test_silent_source_holds_the_commit_point_until_it_is_closed(line_api):
 def test_max_disorder_derives_the_watermark(line_api):
     start_holding(line_api, "plc")
     newest = time.time_ns() + 100 * MILLISECOND
-    wait_until(lambda: time.time_ns() > newest)
+    # A node's cluster time limits the watermark, and trails by a message's delay.
+    wait_until(
+        lambda: parse_time(line_api.get_json("/v1/status")["now"]) > newest + SECOND
+    )
     readings = [create_reading("weld.current", newest, 1)]
     line_api.post_readings(readings, source="plc", max_disorder="10ms")
 

@@ -61,13 +61,19 @@ def test_read_defaults_to_the_commit_point_and_refuses_other_times(line_api, pat
     check_error(line_api.send_request("GET", path, at=0), 410, "expired", "start_time")
 
 
-def test_speculative_reads_are_labeled(line_api):
+def test_speculative_reads_are_labeled(line_api, fault_time):
     estimate = line_api.get_json("/v1/objects/seal", consistency="speculative")
     assert estimate["consistency"] == "speculative"
     assert estimate["time"] > estimate["commit_point"]
 
-    future = time.time_ns() + 600 * SECOND
-    forecast = line_api.get_json("/v1/summary", consistency="speculative", at=future)
+    def read_forecast_without_the_fault():
+        query = {"consistency": "speculative", "at": time.time_ns() + 600 * SECOND}
+        summary = line_api.get_json("/v1/summary", **query)
+        # A forecast that starts while `weld` is down includes its repair.
+        is_down = 0 <= parse_time(summary["commit_point"]) - fault_time < SECOND
+        return None if is_down else summary
+
+    forecast = wait_until(read_forecast_without_the_fault, timeout=120)
     assert forecast["consistency"] == "speculative"
     assert parse_time(forecast["commit_point"]) < time.time_ns()
     assert forecast["parts"]["shipped"] >= 1990

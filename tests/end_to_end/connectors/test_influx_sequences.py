@@ -101,7 +101,8 @@ def export_symbols(cluster, value_time):
 
 @pytest.mark.parametrize("offset_ms", [0, 123])
 def test_each_value_is_stored_once(start_cluster, offset_ms):
-    cluster = start_cluster(plant=create_case_plant())
+    # A stall must not cause a failover, which forgets the heartbeats.
+    cluster = start_cluster("--failure-timeout=20s", plant=create_case_plant())
     value_time = get_future_time(11 * SECOND) // SECOND * SECOND + offset_ms * 10**6
     statuses = {
         write_request(cluster, sensor, query, symbols, value_time)
