@@ -67,16 +67,13 @@ GateSources::GateSources(const NodeContext& context, const ClusterView& view)
                        });
   context.messenger.register_receiver<pb::GateBindings>(
       [this](Peer, pb::GateBindings& message) {
-        for (const pb::GateBindings::Entry& entry : message.entries()) {
-          if (merge_entry(entry)) unstored_sensors_.insert(entry.sensor());
-        }
-        store_bindings();
+        store_newer_entries(message);
       });
 }
 
 void GateSources::record_reading(const std::string& source,
                                  const Reading& reading, bool is_holding) {
-  Binding& binding = bindings_[reading.sensor];
+  Binding& binding = get_or_add_binding(reading.sensor);
   if (reading.time < binding.last_time) return;
   const bool is_bound =
       binding.last_time != kMinTime && binding.entry.source() == source;
@@ -189,6 +186,19 @@ void GateSources::flush_changes() {
   store_bindings();
 }
 
+std::string GateSources::encode_bindings(LpIndex lp) const {
+  pb::GateBindings message;
+  if (const auto sensors = lp_sensors_.find(lp); sensors != lp_sensors_.end()) {
+    for (const SensorIndex sensor : sensors->second)
+      *message.add_entries() = bindings_.at(sensor).entry;
+  }
+  return message.SerializeAsString();
+}
+
+void GateSources::merge_bindings(std::string_view encoded) {
+  store_newer_entries(parse_message<pb::GateBindings>(encoded));
+}
+
 void GateSources::tick() {
   const Time now = context_.get_running_time();
   if (!view_.is_connected) next_flush_time_ = now + kGateFlushInterval;
@@ -271,7 +281,7 @@ GateSources::list_lost_sensors(
   }
   // Without a gate on its object, a sensor that an earlier release has not
   // bound may belong to any source. The binding of a later reading exists, but
-  // a node that has just become the primary may not have received it yet.
+  // this node may have lost its message.
   const Time unbound_limit = get_unbound_reading_limit(context_.genesis);
   for (const LpIndex lp : view_.list_primary_lps(context_.get_index())) {
     for (const Reading& last :
@@ -324,9 +334,23 @@ ReadingSet GateSources::create_outage_readings(
   return outages;
 }
 
+GateSources::Binding& GateSources::get_or_add_binding(SensorIndex sensor) {
+  const auto [binding, is_new] = bindings_.try_emplace(sensor);
+  if (is_new)
+    lp_sensors_[context_.model.get_sensor_lp(sensor)].push_back(sensor);
+  return binding->second;
+}
+
+void GateSources::store_newer_entries(const pb::GateBindings& message) {
+  for (const pb::GateBindings::Entry& entry : message.entries()) {
+    if (merge_entry(entry)) unstored_sensors_.insert(entry.sensor());
+  }
+  store_bindings();
+}
+
 bool GateSources::merge_entry(const pb::GateBindings::Entry& entry) {
   if (!context_.model.is_known_sensor(entry.sensor())) return false;
-  Binding& binding = bindings_[entry.sensor()];
+  Binding& binding = get_or_add_binding(entry.sensor());
   if (entry.time() <= binding.last_time) return false;
   binding.entry = entry;
   binding.last_time = entry.time();

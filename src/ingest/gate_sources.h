@@ -5,6 +5,7 @@
 #include <optional>
 #include <set>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "cluster/cluster_view.h"
@@ -12,14 +13,16 @@
 #include "ingest/ingest.pb.h"
 #include "ingest/poll_detector.h"
 #include "kernel/reading.h"
+#include "replication/binding_store.h"
 #include "replication/replica_store.h"
 
 namespace twinwarp {
 
 // Remembers which source feeds each sensor with Model::is_outage_logged, such
 // as a gate, so that the silence of the source can be logged as bad quality.
-// Each replica stores this, before the reading that changes it.
-class GateSources {
+// Each replica stores this, before the reading that changes it and before a
+// tail that it copies.
+class GateSources final : public BindingStore {
  public:
   GateSources(const NodeContext& context, const ClusterView& view);
 
@@ -54,7 +57,11 @@ class GateSources {
   // readings are written: links and disks keep that order.
   void flush_changes();
 
-  // Sends all bindings to the replicas of a new epoch.
+  std::string encode_bindings(LpIndex lp) const override;
+  void merge_bindings(std::string_view encoded) override;
+
+  // Sends all bindings to the replicas of a new epoch, which may have lost a
+  // message.
   void tick();
 
   // Returns an outage reading for each sensor of the sources in
@@ -98,6 +105,8 @@ class GateSources {
   // its source.
   Duration detect_polls(Binding& binding, const Reading& reading) const;
   Time get_poll_deadline(const Binding& binding) const;
+  Binding& get_or_add_binding(SensorIndex sensor);
+  void store_newer_entries(const pb::GateBindings& message);
   // Returns whether `entry` replaced an older one.
   bool merge_entry(const pb::GateBindings::Entry& entry);
   void send_bindings(const std::set<SensorIndex>& sensors, Lane lane) const;
@@ -108,6 +117,8 @@ class GateSources {
   const NodeContext& context_;
   const ClusterView& view_;
   std::map<SensorIndex, Binding> bindings_;
+  // The keys of bindings_. No revision changes the LP of a sensor.
+  std::map<LpIndex, std::vector<SensorIndex>> lp_sensors_;
   // The sensors in each stored value.
   std::map<std::uint64_t, std::vector<SensorIndex>> pages_;
   // Those that an earlier format has stored, each under its own key.

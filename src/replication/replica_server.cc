@@ -187,8 +187,10 @@ absl::StatusOr<pb::TailReply> ReplicaServer::read_page(
   }
   served->second.use_time = context_.node.get_running_time();
   pb::TailReply reply = served->second.snapshot.read_page(request);
+  if (reply.has_next_cursor()) return reply;
+  reply.set_bindings(context_.bindings.encode_bindings(request.lp()));
   // If the reply is lost, the caller starts again.
-  if (!reply.has_next_cursor()) served_tails_.erase(served);
+  served_tails_.erase(served);
   return reply;
 }
 

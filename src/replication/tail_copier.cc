@@ -74,6 +74,8 @@ void TailCopier::store_page(LpIndex lp, pb::TailReply reply) {
     replicas.cancel_copy(lp);
     return preserve_old_tail(lp, reply.page().checkpoint_time());
   }
+  // They are written first, so that no durable tail lacks them.
+  context_.bindings.merge_bindings(reply.bindings());
   if (!replicas.add_page(std::move(*reply.mutable_page())))
     return start_transfer(lp);
   if (!reply.has_next_cursor()) return finish_transfer(lp, absl::OkStatus());

@@ -7,6 +7,7 @@
 
 #include "base/lifetime.h"
 #include "base/semaphore.h"
+#include "replication/binding_store.h"
 #include "replication/replica_store.h"
 #include "replication/segment_loader.h"
 #include "replication/tail_pages.h"
@@ -18,6 +19,7 @@ struct ReplicaContext {
   const NodeContext& node;
   ReplicaStore& replicas;
   SegmentLoader& loader;
+  BindingStore& bindings;
 };
 
 // Replaces tails of this node by those of one other member of their logs. It

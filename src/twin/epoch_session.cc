@@ -130,7 +130,8 @@ void EpochSession::start_recovery() {
   state_.view.record_commit(recover_.recover().previous().epoch(),
                             recover_.commit_time());
   if (continues_term()) return finish_recovery(continue_term());
-  recovery_.emplace(ReplicaContext{context_, state_.replicas, state_.loader},
+  recovery_.emplace(ReplicaContext{context_, state_.replicas, state_.loader,
+                                   state_.gate_sources},
                     recover_,
                     std::bind_front(&EpochSession::restore_recovered_lp, this),
                     std::bind_front(&EpochSession::finish_recovery, this));

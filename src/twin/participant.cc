@@ -29,8 +29,8 @@ Participant::Participant(const NodeContext& context, NodeState& state,
       on_begun_(std::move(on_begun)),
       on_activated_(std::move(on_activated)),
       replica_server_(
-          {context, state.replicas, state.loader}, [this] { end_epoch(); },
-          [this] { end_fenced_term(); }) {
+          {context, state.replicas, state.loader, state.gate_sources},
+          [this] { end_epoch(); }, [this] { end_fenced_term(); }) {
   register_handlers();
 }
 

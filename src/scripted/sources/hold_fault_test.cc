@@ -375,6 +375,49 @@ TEST_F(HoldFaultTest, AGateKeepsItsSourceIfThePrimaryCrashesAfterTheReply) {
   }
 }
 
+TEST_F(HoldFaultTest, APrimaryWithAnEmptyOrOldDiskLogsAPendingOutage) {
+  for (const bool is_empty : {true, false}) {
+    SCOPED_TRACE(is_empty ? "empty disk" : "old disk");
+    ScriptedCluster& cluster = start_cluster();
+    ASSERT_TRUE(write_reading(2, kGateSensor));
+    const DiskImage old_image = cluster.get_disk(3).image;
+    cluster.run_for(kSecond);
+    send_gate_reading(cluster.get_time());
+    ASSERT_TRUE(close_source().ok());
+    cluster.stop_nodes(cluster.list_nodes());
+    cluster.get_disk(3).image = is_empty ? DiskImage{} : old_image;
+    cluster.run_for(kSecond);
+    cluster.start_nodes(cluster.list_nodes());
+    expect_one_outage(kSecond);
+  }
+}
+
+TEST_F(HoldFaultTest, ANewMemberThatBecomesThePrimaryAtOnceLogsAnOutage) {
+  // The delay shifts the join against the periodic transfer of all bindings.
+  for (Duration delay = 0; delay < 250 * kMillisecond;
+       delay += 50 * kMillisecond) {
+    SCOPED_TRACE(delay);
+    ScriptedCluster& cluster = start_cluster({.node_count = 12});
+    const std::vector<NodeIndex> backups = {4, 5};
+    const auto wait_for_member_count = [&](std::size_t count) {
+      return cluster.run_until(20 * kSecond, [&] {
+        return list_members(0, pb::Member::ACTIVE).size() == count;
+      });
+    };
+    send_gate_reading(cluster.get_time());
+    cluster.stop_nodes(backups);
+    for (const NodeIndex node : backups) cluster.get_disk(node).image.clear();
+    ASSERT_TRUE(wait_for_member_count(10));
+    cluster.run_for(delay);
+    cluster.start_nodes(backups);
+    ASSERT_TRUE(wait_for_member_count(12));
+    cluster.run_for(20 * kMillisecond);
+    ASSERT_TRUE(close_source().ok());
+    cluster.stop_nodes({3});
+    expect_one_outage(kSecond);
+  }
+}
+
 TEST_F(HoldFaultTest, ALostHoldIsLoggedAfterAnOutdatedResendOfBadQuality) {
   start_cluster();
   const Reading late{read_commit_point(2).value(), kGateSensor, 0,
