@@ -62,3 +62,34 @@ def test_emptying_an_object_needs_a_confirmation(start_cluster, browser):
     assert cluster.get_json("/v1/summary")["parts"]["withdrawn"] == 0
     browser.click_control("Confirm")
     wait_until(lambda: cluster.get_json("/v1/summary")["parts"]["withdrawn"] == 1)
+
+
+def open_contents_card(cluster, browser, name):
+    browser.open_page(cluster.url)
+    browser.enter_text(SEARCH_FIELD, f"{name}\n")
+    browser.wait_for_text("aside", "Correct the contents")
+    browser.find_element(".correction summary").click()
+
+
+def test_list_without_an_id_is_refused(start_cluster, browser):
+    cluster = start_cluster(plant=PLANT, node_count=1)
+    open_contents_card(cluster, browser, "weld")
+    browser.enter_text(".correction input", ",\n")
+    browser.wait_for_text(".correction", "Enter at least one ID")
+    assert browser.count_elements(".correction [role=status]") == 0
+
+
+def test_contents_name_known_bodies_in_any_letter_case(start_cluster, browser):
+    cluster = start_cluster(plant=PLANT, node_count=1)
+
+    def list_ids(name):
+        state = cluster.get_json(f"/v1/objects/{name}")["state"]
+        return [x["id"] for x in state.get("parts", [])]
+
+    body = {"objects": {"weld": ["VIN1"], "store": ["tag2"]}}
+    assert cluster.send_until_decided("POST", "/v1/inventory", body).status == 200
+    wait_until(lambda: list_ids("weld") == ["VIN1"])
+    open_contents_card(cluster, browser, "store")
+    browser.enter_text(".correction input", "new3, TAG2, vin1\n")
+    wait_until(lambda: "new3" in list_ids("store") + list_ids("weld"))
+    assert sorted(list_ids("store") + list_ids("weld")) == ["VIN1", "new3", "tag2"]

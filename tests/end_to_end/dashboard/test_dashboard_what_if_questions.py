@@ -55,12 +55,19 @@ def open_result(api, browser, query="", **request):
         ({**STOP_FIELDS, "after": "10m; 40m;"}, "empty entry"),
         ({**MIX_FIELDS, "value": "sedan=60, suv=25, sedan=15"}, "more than one"),
         ({**MIX_FIELDS, "value": "sedan=, suv=40"}, "is not NAME=WEIGHT"),
+        ({**MIX_FIELDS, "value": "sedan=60; suv=40"}, "with commas"),
         ({**CYCLE_FIELDS, "value": "-2m"}, "exceeds the current value"),
         ({"kind": "watch", "value": "nobody; P0-999"}, "No body has the ID"),
     ],
 )
 def test_typing_error_is_reported(api, browser, change, expected):
     assert expected in submit_form(api, browser, [change])
+
+
+def test_list_of_mixes_that_share_a_name_is_compared(api, browser):
+    change = {**MIX_FIELDS, "value": "sedan=1, suv=0; suv=1"}
+    assert submit_form(api, browser, [change]) == ""
+    assert len(get_last_request(api)["alternatives"]) == 2
 
 
 def test_excessive_decrease_for_a_type_is_reported(api, browser):

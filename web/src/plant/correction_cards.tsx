@@ -7,23 +7,28 @@ import {
   takeSubmittedText,
 } from "../common/controls";
 import { formatDateTime } from "../common/format";
-import { sendRequest } from "../data/api";
+import { ApiError, sendRequest } from "../data/api";
+import { correctIdCase } from "../data/bodies";
 import { useAction } from "../data/use_action";
 
 const ROUTE_ROLES = { inventory: "ingest", changes: "admin" } as const;
+
+/** A request's body, or a function that computes it or rejects with an ApiError. */
+type BodySource = BodyInit | (() => Promise<BodyInit>);
 
 /** A collapsed card whose children post to one route of the live plant. */
 function CorrectionCard(props: {
   title: string;
   route: keyof typeof ROUTE_ROLES;
-  children: (postBody: (body: BodyInit) => void) => ComponentChildren;
+  children: (postBody: (source: BodySource) => void) => ComponentChildren;
 }): VNode {
   const action = useAction();
   const [time, setTime] = useState<string>();
-  const postBody = (body: BodyInit) =>
+  const postBody = (source: BodySource) =>
     action.runTask(async () => {
       setTime(undefined);
       const path = `v1/${props.route}`;
+      const body = typeof source === "function" ? await source() : source;
       const response = await sendRequest(path, { method: "POST", body });
       setTime((await response.json()).time);
     });
@@ -123,6 +128,12 @@ export function BodyCorrectionCard({ id }: { id: string }): VNode {
 export function ContentsCard({ object }: { object: string }): VNode {
   const formatInventory = (ids: string[]) =>
     JSON.stringify({ objects: { [object]: ids } });
+  const readInventory = async (text: string) => {
+    const ids = text.split(/[\s,;]+/).filter(Boolean);
+    if (ids.length === 0)
+      throw new ApiError(400, 'Enter at least one ID, or use "Set as empty".');
+    return formatInventory(await correctIdCase(object, ids));
+  };
   return (
     <CorrectionCard title="Correct the contents" route="inventory">
       {(postBody) => (
@@ -130,9 +141,7 @@ export function ContentsCard({ object }: { object: string }): VNode {
           <TextForm
             label="All IDs, from the exit backward"
             buttonText="Set contents"
-            onSubmit={(text) =>
-              postBody(formatInventory(text.split(/[\s,;]+/).filter(Boolean)))
-            }
+            onSubmit={(text) => postBody(() => readInventory(text))}
           />
           <ConfirmedButton
             label="Set as empty"

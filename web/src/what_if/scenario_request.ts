@@ -50,6 +50,12 @@ function isCompared(fields: ChangeFields): boolean {
   );
 }
 
+/** Whether a list of mixes could also be one mix, since no name repeats. */
+function isAmbiguousMixList(text: string): boolean {
+  const names = text.split(/[,;]/).map((entry) => entry.split("=")[0].trim());
+  return text.includes(";") && new Set(names).size === names.length;
+}
+
 /** Converts spellings such as "30 min". Returns undefined for other text. */
 function parseDuration(text: string): string | undefined {
   const duration = DURATION_UNITS.reduce(
@@ -198,6 +204,11 @@ export class RequestBuilder {
     const texts = fields[key].split(";").map((text) => text.trim());
     if (texts.length > 1 && texts.includes("")) {
       this.errors[`${index}.${key}`] = "The list has an empty entry.";
+      return;
+    }
+    if (fields.kind.endsWith("_mix") && isAmbiguousMixList(fields.value)) {
+      this.errors[`${index}.value`] =
+        'Separate the weights of one mix with commas. To compare mixes, name an entry in both, as in "a=1, b=0; b=1".';
       return;
     }
     if (

@@ -1,6 +1,7 @@
 import type { VNode } from "preact";
 import { ErrorMessage, Tiles } from "../common/components";
-import { ApiError, encodePath, formatQuery, sendRequest } from "../data/api";
+import { sendRequest } from "../data/api";
+import { findBody, formatBodyPath } from "../data/bodies";
 import type {
   Change,
   Departure,
@@ -13,22 +14,6 @@ import type { FieldErrors } from "./scenario_request";
 
 // Such an ID can belong to a body that a source has yet to release.
 const GENERATED_ID = /^p\d+-\d+$/i;
-
-function formatBodyPath(id: string): string {
-  return (
-    encodePath`v1/parts/${id}` +
-    formatQuery({ limit: "1", ignore_case: "true" })
-  );
-}
-
-async function findBody(id: string): Promise<PartAnswer | undefined> {
-  try {
-    return await (await sendRequest(formatBodyPath(id))).json();
-  } catch (error) {
-    if (error instanceof ApiError && error.status === 404) return undefined;
-    throw error;
-  }
-}
 
 async function hasOrders(): Promise<boolean> {
   const { orders } = await (await sendRequest("v1/orders")).json();
