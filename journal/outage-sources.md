@@ -70,6 +70,6 @@ Only the chosen option was built.
 - A backup lacks the sources of sensors. After a restore, a gate's return therefore [ends no outage](bugs/restore_hides_outage_of_fault_source.md) of its object's `fault` sensor.
 - A writer without a hold that reports only changes sends nothing whether it or its station has stopped, so it is not missed.
 - The plan is in the primary's memory. If an epoch begins before a close is committed, a writer without a hold that has sent again since gets the mark after its newest reading.
-- A node that becomes a primary before it has received the bindings misses the marks of a loss in that moment.
+- A member that has [lost the message](bugs/empty_primary_omits_outage_marks.md) with a changed binding keeps the former one until 250 ms into the next epoch.
 - Any expired hold, but no close, marks a sensor whose source an earlier release has not recorded.
 - The expiry of a hold marks the sensors of every area that are bound to its name, since a token with more areas may have continued it.

@@ -7,3 +7,4 @@
 - **Test.** `HoldFaultTest.AGateKeepsItsSourceIfThePrimaryCrashesAfterTheReply`.
 - **Cost.** One message and one write on each replica for a request that changes a gate's source; not measured.
 - **Limit.** A new replica still gets older bindings 250 ms after the activation, from every node that has them.
+- **Fixed since.** It gets them [with the tail](empty_primary_omits_outage_marks.md).

@@ -9,3 +9,4 @@
   The checker had accepted any mark in a run with a `DELETE`. It now requires a source of that sensor whose hold ended at that time: `test_accepts_outage_mark_only_at_the_end_of_its_hold`.
 - **Cost.** None.
 - **Limit.** If a hold ends in that same interval, such a primary marks by the bindings that it has.
+- **Fixed since.** It gets them [with the tail](empty_primary_omits_outage_marks.md).
