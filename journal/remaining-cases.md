@@ -10,7 +10,7 @@ The fixes of version 6 added further cases, which their authors read from the co
 | Case | File |
 |---|---|
 | Without a quorum, an operator's request has its audit entry on one disk, whose loss loses it. Ten attempts did not reproduce that. | [audit_log_misses_requests](bugs/audit_log_misses_requests.md) |
-| A hold that ends within about 250 ms after a node has become a primary can leave a sensor unmarked, or mark it for its former source | [crash_loses_gate_binding](bugs/crash_loses_gate_binding.md) |
+| A member that has lost the message with a sensor's new source, and is the primary of the next epoch, can mark by the former source for 250 ms | [empty_primary_omits_outage_marks](bugs/empty_primary_omits_outage_marks.md) |
 | A sensor that another source still feeds can get an outage: if an epoch begins between a `DELETE` and its commit, at the clean stop of a redundant connector, at any expiry after an upgrade until it reports, or if an area token holds under its writer's name | [outage-sources](outage-sources.md) |
 | After a power loss of the bridge's machine without `--will-topic`, the death of a QoS 0 or Sparkplug sensor that is no KPI sensor can be dropped | [mqtt_publishers_and_restarts](bugs/mqtt_publishers_and_restarts.md) |
 | An OPC UA bridge that is killed during a backlog of several messages, after a clean stop, starts no outage | [opcua_kill_before_hold](bugs/opcua_kill_before_hold.md) |
