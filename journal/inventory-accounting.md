@@ -26,6 +26,7 @@ A [census](inventory.md) set the contents and nothing else, so jobs, debts and o
 5. **A reader's withdrawal** after an outage is absorbed by the gains since the outage began, like a counter's correction. It also takes parts out of transfers.
 6. **The remaining gains** behind a settled counter are flow errors, since what it has supplied and nobody lists has left. A second message collects them through the listed objects and their repair branches.
    An object's first inventory only sets its baseline. It passes counters in loops, which cannot tell a body from its second pass.
+7. **An omitted body that has failed an inspection** is offered to its sink, which accepts one for each body that it recalls. It then moves to the sink as in step 1, so [an exchange of two IDs](bugs/inventory_loses_exchanged_bodies.md) changes no job.
 
 Steps 1 to 4 precede the placement by two event depths, because a placement can resume the flow.
 

@@ -7,4 +7,4 @@
 - **Fix.** Gains correct the jobs only since an earlier inventory of the object, and if the counter has written off no job in between. Unreported scrap ends the correction. This replaces the bound by the counter's total.
 - **A second find.** Three VINs that a later inventory omitted counted as shipped, and again after their return: 9 jobs for 6. An omitted real ID stays no job, unless an unknown body in that object replaces it.
 - **Tests.** `InventoryTest.OnlyALaterInventoryCorrectsTheJobsBehindACounter`. The oracle has a fourth origin of IDs, with an inventory at the start, which the tests of the first fix now use.
-- **Cost.** Case (b) keeps its jobs, as in earlier releases, and no answer marks them as undetermined. It is an expected failure.
+- **Cost.** Case (b) keeps its jobs, as in earlier releases. It is an expected failure, and [since](inventory_loses_exchanged_bodies.md) listed as `undetermined`.

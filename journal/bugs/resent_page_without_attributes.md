@@ -10,3 +10,5 @@
   Three of their assertions expected the guess, and now expect the refusal.
 - **Cost.** An MES that sends no attributes, or single orders, must state the cycle. So must one that resends the oldest page of a long plan alone.
   The case `high_sequence_drops_next_cycle` begins its second cycle with such a page, so its setup now gets 409. `SequenceKeepsWrappingAfterANearbyHigherValue` has its check.
+- **No rule passes that script without a guess.** Its second request, `J0000,0` to `J0999,999` without attributes after a built plan that ends at 9,999, must be built. An MES that resends its first page sends the same bytes after the same history, and none of those may be built.
+  The time since the plan does not decide either, since a restarted MES resends at any time. Only the variants of `resent_plan_page_is_built_again` tell that script's request apart, so building such a page would pass both scripts, and silently build 1,000 orders again for an MES without attributes.

@@ -8,4 +8,4 @@
 - **Test.** `test_trace_of_a_returned_body_has_its_last_stay`.
 - **Cost.** A change of model version 6. The trace of a departed generated ID reads its home object once, and once more for each 256 departures that this has evicted.
 - **Left.** The body counts as a further job. Nothing records whether a generated ID has shipped, was scrapped or was withdrawn, and only the first is a job to revoke.
-  A record for every body would add a message to each departure of a plant without readers. That was not built. Expected failure: `test_returned_body_with_a_generated_id_is_one_job`.
+  A record for every body would add a message to each departure of a plant without readers. It was [fixed since](returned_generated_id_is_second_job.md) in another way.

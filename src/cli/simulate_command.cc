@@ -269,6 +269,7 @@ void sample_simulation(const plant::PlantModel& model, Time end_time,
   }
   const plant::PlantDefinition& definition = model.get_definition();
   const KpiOrigin origin(model, result.snapshot);
+  const Time start_time = result.snapshot.time;
   const auto initial_flows =
       plant::list_flow_samples(definition, result.snapshot);
   std::ofstream file(arguments.samples_path);
@@ -280,7 +281,7 @@ void sample_simulation(const plant::PlantModel& model, Time end_time,
     Json sample = describe_sample(definition, origin, result);
     if (!arguments.readings_path.empty())
       sample["kpis"].update(plant::describe_undetermined_values(
-          definition, initial_flows,
+          definition, start_time, initial_flows,
           plant::list_flow_samples(definition, result.snapshot)));
     if (arguments.replication_count > 0) {
       sample["forecast_job_counts"] =

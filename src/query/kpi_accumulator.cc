@@ -72,7 +72,8 @@ void KpiAccumulator::add_sample(const PlantVersion& plant,
                               samples_.front().time, sample);
     if (!object_ && sample.model_version >= kFirstUndeterminedModelVersion)
       body_.update(plant::describe_undetermined_values(
-          plant.get_definition(), first_flows_, counters.flows));
+          plant.get_definition(), samples_.front().time, first_flows_,
+          counters.flows));
   }
   step_sums_ = {.from = counters};
   step_start_time_ = sample.time;

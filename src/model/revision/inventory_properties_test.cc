@@ -381,13 +381,22 @@ TEST(InventoryPropertyTest, JobsEqualTheTruthInPlantsWithRepairLoops) {
   }
 }
 
+TEST(InventoryPropertyTest, PullsThroughTransfersKeepTheJobsOfAreas) {
+  EXPECT_EQ(
+      InventoryRun(12, IdOrigin::kSourceReader).find_errors(Incident::kOutage),
+      "");
+  EXPECT_EQ(
+      InventoryRun(1019, IdOrigin::kSourceReader).find_errors(Incident::kEdit),
+      "");
+}
+
 // Known issue: An inventory can leave the jobs of areas wrong.
 TEST(InventoryPropertyTest,
      JobsEqualTheTruthAfterUnreadBodiesOrFirstInventory) {
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(InventoryRun(12, IdOrigin::kSourceReader)
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(InventoryRun(1077, IdOrigin::kSourceReader)
                                         .find_errors(Incident::kOutage),
                                     ""),
-                          "paint=");
+                          "body=");
   EXPECT_NONFATAL_FAILURE(
       EXPECT_EQ(
           InventoryRun(0, IdOrigin::kInventory).find_errors(Incident::kStop),

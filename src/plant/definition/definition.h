@@ -386,6 +386,8 @@ struct alignas(kCacheLineSize) ObjectDefinition {
   bool is_main_flow_reader = false;
   // Indexed by is_upstream; see can_forward_correction.
   std::array<std::uint32_t, 2> flow_ranks{};
+  // Up to four of the sinks that bodies reach from here.
+  absl::InlinedVector<ObjectIndex, 4> reachable_sinks;
   std::vector<GateDependent> gate_dependents;
   Section section;
 

@@ -2,6 +2,7 @@
 #include <numeric>
 #include <vector>
 
+#include "plant/definition/flow_graph.h"
 #include "plant/file/plant_draft.h"
 
 namespace twinwarp::plant {
@@ -68,6 +69,21 @@ void assign_flow_ranks(ObjectDefinitions& objects) {
              (is_upstream ? ObjectType::kSource : ObjectType::kSink);
     });
     assign_ranks(objects, roots, is_upstream);
+  }
+}
+
+void assign_reachable_sinks(ObjectDefinitions& objects) {
+  constexpr std::size_t kMaxSinkCount = 4;
+  for (ObjectDefinition& object : objects) object.reachable_sinks.clear();
+  for (ObjectIndex sink = 0; sink < objects.size(); ++sink) {
+    if (objects[sink].type != ObjectType::kSink) continue;
+    for (const ObjectIndex index : collect_reachable_objects(
+             objects, {sink}, &ObjectDefinition::inputs,
+             [&](const ObjectDefinition&object, const Link&link) {
+               return is_body_link(object, link) &&
+                      objects[link.peer].reachable_sinks.size() < kMaxSinkCount;
+             }))
+      objects[index].reachable_sinks.push_back(sink);
   }
 }
 

@@ -66,6 +66,7 @@ void check_flow(PlantDraft& draft);
 void find_gate_dependents(PlantDefinition& plant);
 // Requires ObjectDefinition::is_in_side_branch.
 void assign_flow_ranks(ObjectDefinitions& objects);
+void assign_reachable_sinks(ObjectDefinitions& objects);
 // Requires the results of check_flow.
 void assign_kpi_roles(PlantDefinition& plant);
 // Steps of assign_kpi_roles.

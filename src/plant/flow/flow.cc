@@ -52,6 +52,9 @@ void receive_part(AnyStep auto& step, const Event& event,
     apply_announcement(step, announced);
     if (announced.part.id == PartId{})
       return discard_withdrawn_arrival(step, announced.part, event.send_time);
+    if (event.send_time == step.get_time() &&
+        step.has_type(ObjectType::kTransfer))
+      rotate_transit_identities(step, announced);
     arrival = announced;
   }
   if (is_component_input(step, message.link)) {
@@ -276,10 +279,12 @@ void grant_credits(AnyStep auto& step) {
     } else if (free_count < 0 && state.granted_count > 0 &&
                !state.is_revoking &&
                !(step.is_tracked() && has_served_push(step))) {
+      // Granting credits again would take the link's delay, so those within the
+      // limit are only withheld; see report_transfer_status.
+      const bool has_delay = inputs[input].delay > 0;
+      if (has_delay && core.granted_count <= limit) continue;
       state.is_revoking = true;
-      // Granting the other credits again would take the link's delay.
-      const auto count =
-          static_cast<std::uint32_t>(inputs[input].delay > 0 ? -free_count : 0);
+      const std::uint32_t count = has_delay ? core.granted_count - limit : 0;
       step.send_over_link(inputs[input],
                           {.kind = MessageKind::kRevoke, .number = count});
     }

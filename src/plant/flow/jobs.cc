@@ -5,7 +5,7 @@
 #include "absl/container/inlined_vector.h"
 #include "plant/flow/area_exits.h"
 #include "plant/flow/ideal_time.h"
-#include "plant/inventory/inventory_records.h"
+#include "plant/inventory/shipment_corrections.h"
 #include "plant/orders/due_orders.h"
 #include "plant/orders/orders.h"
 #include "plant/resources/availability.h"
@@ -52,6 +52,7 @@ void discard_part(Step& step, Part part, DepartureReason reason) {
 void retire_part(Step& step, const Slot& slot, DepartureReason reason) {
   const Part& part = slot.part;
   const bool is_shipped = reason == DepartureReason::kShipped;
+  if (is_shipped && step.is_live()) record_generated_shipment(step, part.id);
   if (is_shipped && step.get_view().copy_record<RecallRecord>().count > 0) {
     --step.upsert_record<RecallRecord>().count;
     // This shipment would not have been a job of the area.

@@ -24,13 +24,15 @@ InTransitRecord create_transit_record(const Slot& arrival) {
 }
 
 std::uint32_t encode_transit_key(const Part& part) {
-  return part.unit_count << 2 | part.needs_rework << 1 | part.is_overdue;
+  return part.has_failed_inspection << 26 | part.unit_count << 2 |
+         part.needs_rework << 1 | part.is_overdue;
 }
 
 Slot decode_transit_record(std::uint32_t key, const InTransitRecord& record) {
-  Slot slot = {.part = {.unit_count = key >> 2,
+  Slot slot = {.part = {.unit_count = key >> 2 & kMaxUnitCount,
                         .needs_rework = key >> 1 & 1,
-                        .is_overdue = key & 1}};
+                        .is_overdue = key & 1,
+                        .has_failed_inspection = key >> 26 & 1}};
   assign_identity(slot, record.identity);
   return slot;
 }

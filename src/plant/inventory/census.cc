@@ -4,6 +4,7 @@
 
 #include "plant/inventory/gate_settlement.h"
 #include "plant/inventory/placement.h"
+#include "plant/inventory/shipment_corrections.h"
 #include "plant/orders/orders.h"
 #include "plant/tracking/contents.h"
 #include "plant/tracking/directory.h"
@@ -20,7 +21,9 @@ constexpr std::uint32_t kMaxBackoffExponent = 40;
 // the whole plant. kCensus has depth 2, and its abort has depth 5.
 constexpr std::uint32_t kClaimDepth = 6;
 // After kClaim and kDelivery.
-constexpr std::uint32_t kAccountingDepth = kClaimDepth + 3;
+constexpr std::uint32_t kOmissionDepth = kClaimDepth + 2;
+// After the sinks' adoptions and kShipmentClaim.
+constexpr std::uint32_t kAccountingDepth = kOmissionDepth + 3;
 // After the messages to gates and to the objects on the ways of moved bodies.
 constexpr std::uint32_t kPlacementDepth = kAccountingDepth + 2;
 
@@ -187,15 +190,6 @@ void answer_census(Step& step, const Message& census) {
   join_census(step);
 }
 
-// `last_holder` is kNoObject for an unknown body.
-void send_adoption(Step& step, ObjectIndex requester, const PartId& id,
-                   ObjectIndex last_holder) {
-  send_inventory_message(step, requester, InventoryStep::kDelivery,
-                         {.flag = true,
-                          .number = last_holder & Slot::kObjectMask,
-                          .part = {.id = id}});
-}
-
 // Returns the object up to which the flow has counted the body, or kNoObject.
 ObjectIndex find_last_holder(const PlantDefinition& plant,
                              const DepartureRecord& departure) {
@@ -247,6 +241,7 @@ void serve_absent_part(Step& step, const PartRequestRecord& request) {
   // The order must start before a placement can free a slot for its source.
   report_new_id(step, id, request.requester);
   send_adoption(step, request.requester, id, last_holder);
+  notify_sinks_of_adoption(step, id, request.requester, last_holder);
 }
 
 void serve_part_requests(Step& step) {
@@ -266,10 +261,15 @@ void serve_part_requests(Step& step) {
 void handle_census_tick(Step& step) {
   if (step.get_view().find_record<CensusParticipantRecord>() == nullptr) return;
   if (step.get_depth() == kClaimDepth) serve_part_requests(step);
-  if (step.get_depth() == kAccountingDepth) report_corrections(step);
+  if (step.get_depth() == kOmissionDepth) offer_unlisted_parts(step);
+  if (step.get_depth() == kAccountingDepth) {
+    report_corrections(step);
+    report_accepted_bodies(step);
+  }
   if (step.get_depth() < kPlacementDepth)
     return send_inventory_message(step, step.get_index(), InventoryStep::kTick);
   step.erase_all_records<CensusParticipantRecord>();
+  ship_accepted_bodies(step);
   place_parts(step);
 }
 
@@ -373,6 +373,17 @@ void handle_inventory_message(Step& step, const Event& event) {
     case InventoryStep::kFlowCorrection:
       return handle_flow_correction(
           step, event.payload.decode<FlowCorrectionMessage>());
+    case InventoryStep::kShipmentQuery:
+      return answer_shipment_query(step, message);
+    case InventoryStep::kRecallNotice:
+      count_recall_notice(step);
+      return join_census(step);
+    case InventoryStep::kOmittedBody:
+      return answer_omitted_body(step, event, message);
+    case InventoryStep::kShipmentClaim:
+      step.append_record(PartClaimRecord{message.part.id,
+                                         PartClaimRecord::Purpose::kShipment});
+      return;
     case InventoryStep::kSectionPlacement:
       add_section_placement(step,
                             event.payload.decode<SectionPlacementMessage>());

@@ -237,6 +237,10 @@ bool collect_gains(Step& step, FlowCorrectionMessage& message) {
     const std::int64_t omitted_count =
         std::clamp<std::int64_t>(-gain, 0, former.identified_count);
     message.count += gain + omitted_count;
+    if (const auto* const record =
+            step.get_view().find_record<UnexplainedGainRecord>();
+        record != nullptr && record->time == former.time && omitted_count == 0)
+      step.modify_record(record).time = record->former_time;
     message.marked_count +=
         std::max<std::int64_t>(former.marked_count - omitted_count, 0);
   }
@@ -290,6 +294,11 @@ void report_placement(Step& step, bool is_inventory, std::int64_t gain,
                       bool has_unknown_bodies) {
   const ObjectDefinition& object = step.get_object();
   if (gain != 0) append_census_gain(step, {step.get_time(), gain});
+  // The parts in a counter's object are before its gate.
+  if (gain != 0 && is_inventory && !object.has_completion_sensor) {
+    auto& unexplained = step.upsert_record<UnexplainedGainRecord>();
+    unexplained = {step.get_time(), unexplained.time};
+  }
   const SectionPlacementMessage boundary = {.is_inventory = is_inventory};
   SectionPlacementMessage message = boundary;
   message.gain = gain;

@@ -2,6 +2,8 @@
 
 // The state and the messages of inventories and manual corrections.
 
+#include <algorithm>
+#include <array>
 #include <vector>
 
 #include "plant/state/step.h"
@@ -46,8 +48,10 @@ struct PartRequestRecord {
 struct PartClaimRecord {
   static constexpr RecordKind kKind = RecordKind::kPartClaim;
 
+  enum class Purpose : std::uint64_t { kMove, kRemoval, kShipment };
+
   PartId id;
-  std::uint64_t is_removal = 0;
+  Purpose purpose = Purpose::kMove;
 };
 
 // On the object that starts each census, and on the first of each group, which
@@ -105,6 +109,16 @@ struct ListingRecord {
   std::uint16_t has_baseline = 0;
 };
 
+// The last inventory that changed the number of parts here by bodies which no
+// flow accounts for. The jobs behind this object may be off by those.
+struct UnexplainedGainRecord {
+  static constexpr RecordKind kKind = RecordKind{303};
+
+  Time time = kMinTime;
+  // The value before that inventory, whose gain a counter may yet explain.
+  Time former_time = kMinTime;
+};
+
 // On a counter, from when it last started to collect gains.
 struct GainCollectionRecord {
   static constexpr RecordKind kKind = RecordKind{299};
@@ -149,6 +163,53 @@ struct SerialOffsetRecord {
   static constexpr RecordKind kKind = RecordKind::kSerialOffset;
 
   std::uint64_t offset = 0;
+};
+
+// On a sink: which of the last generated IDs of the origin in the key it has
+// shipped.
+struct ShippedSerialsRecord {
+  static constexpr RecordKind kKind = RecordKind{300};
+  static constexpr std::uint64_t kWordCount = 16;
+
+  void insert_serial_number(std::uint64_t serial_number) {
+    const std::uint64_t word_index = serial_number / 64;
+    if (word_index + kWordCount <= last_word_index) return;
+    for (std::uint64_t index = word_index;
+         index > last_word_index && index + kWordCount > word_index; --index)
+      words[index % kWordCount] = 0;
+    last_word_index = std::max(last_word_index, word_index);
+    words[word_index % kWordCount] |= std::uint64_t{1} << serial_number % 64;
+  }
+  // Returns whether it had `serial_number`.
+  bool erase_serial_number(std::uint64_t serial_number) {
+    const std::uint64_t word_index = serial_number / 64;
+    if (last_word_index - word_index >= kWordCount) return false;
+    std::uint64_t& word = words[word_index % kWordCount];
+    const std::uint64_t bit = std::uint64_t{1} << serial_number % 64;
+    return (std::exchange(word, word & ~bit) & bit) != 0;
+  }
+
+  // Of the last shipment.
+  Time time = kMinTime;
+  std::uint64_t last_word_index = 0;
+  // A ring buffer with one bit for each serial number.
+  std::array<std::uint64_t, kWordCount> words{};
+};
+
+// On a sink, during a census: the bodies with a real ID that it recalls, and
+// for which it has accepted no other.
+struct RecallNoticeRecord {
+  static constexpr RecordKind kKind = RecordKind{301};
+
+  std::uint64_t count = 0;
+};
+
+// On a sink, during a census: an omitted body that has shipped instead of a
+// recalled one. Its previous object is its holder.
+struct AcceptedBodyRecord {
+  static constexpr RecordKind kKind = RecordKind{302};
+
+  Slot slot{};
 };
 
 // Message::link of MessageKind::kInventory. The values are stored.
@@ -196,6 +257,16 @@ enum class InventoryStep : std::uint16_t {
   kSectionPlacement,
   // See FlowCorrectionMessage.
   kFlowCorrection,
+  // To a sink: if it has shipped the generated ID of `part`, it repeats the
+  // adoption by the object `number` as a recall.
+  kShipmentQuery,
+  // To a sink: see RecallNoticeRecord.
+  kRecallNotice,
+  // To a sink: an inventory of the sender omits `part`. `number` is as for
+  // MessageKind::kPart.
+  kOmittedBody,
+  // The reply to that, if the sink ships `part`.
+  kShipmentClaim,
 };
 
 // From a settled counter to the next gates: `count` of the parts that have
@@ -246,6 +317,15 @@ inline void send_inventory_message(Step& step, ObjectIndex receiver,
   message.kind = MessageKind::kInventory;
   message.link = static_cast<std::uint16_t>(purpose);
   step.send_message(receiver, delay, message);
+}
+
+// `last_holder` is kNoObject for an unknown body.
+inline void send_adoption(Step& step, ObjectIndex requester, const PartId& id,
+                          ObjectIndex last_holder) {
+  send_inventory_message(step, requester, InventoryStep::kDelivery,
+                         {.flag = true,
+                          .number = last_holder & Slot::kObjectMask,
+                          .part = {.id = id}});
 }
 
 // Erases and returns the records for which is_match(record) holds. Unlike

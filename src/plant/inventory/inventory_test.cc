@@ -3,7 +3,9 @@
 
 #include "kernel/random_schedule.h"
 #include "plant/generator/generator.h"
+#include "plant/inventory/inventory_records.h"
 #include "plant/inventory/inventory_request.h"
+#include "plant/kpi/undetermined.h"
 #include "plant/testing/invariants.h"
 #include "plant/testing/random_plant.h"
 #include "plant/testing/test_plant.h"
@@ -219,6 +221,89 @@ TEST(InventoryTest, BodyThatReturnsAfterItsShipmentIsOneJob) {
     }
     EXPECT_EQ(plant.get_kpi_totals().plant.job_count, job_count + 1) << id;
   }
+}
+
+TEST(InventoryTest, GeneratedIdRevokesAJobOnlyIfItHasShipped) {
+  TestPlant plant(format_plant_file(
+      R"({"name":"in","type":"source","interval":"100h","next":["belt"]},
+         {"name":"belt","type":"conveyor","capacity":9,"travel_time":"1m","initial_parts":3,
+          "routing":"round_robin","next":["left","right"]},
+         {"name":"left","type":"sink"},{"name":"right","type":"sink"})"));
+  correct_part(plant, kMillisecond, {{"part", "P1-2"}, {"remove", true}});
+  EXPECT_EQ(plant.run_until(5 * kMinute).get_totals().shipped, 2);
+  load_inventory(plant, 6 * kMinute, {{"belt", {"P1-0", "P1-1", "P1-2"}}});
+  EXPECT_EQ(plant.run_until(kHour).get_totals().shipped, 3);
+}
+
+TEST(InventoryTest, SinkRemembersTheLastThousandSerialNumbers) {
+  ShippedSerialsRecord record;
+  for (const std::uint64_t serial_number : {5, 2000, 1050, 976, 1999})
+    record.insert_serial_number(serial_number);
+  for (const std::uint64_t serial_number : {5, 976, 1029, 1998, 3024})
+    EXPECT_FALSE(record.erase_serial_number(serial_number)) << serial_number;
+  for (const std::uint64_t serial_number : {1050, 1999, 2000}) {
+    EXPECT_TRUE(record.erase_serial_number(serial_number)) << serial_number;
+    EXPECT_FALSE(record.erase_serial_number(serial_number)) << serial_number;
+  }
+}
+
+// The model sends A to repair and ships B, and the plant does the opposite.
+TEST(InventoryTest, OmittedBodyFromARepairTakesTheJobOfARecalledOne) {
+  TestPlant plant(format_plant_file(
+      R"({"name":"in","type":"source","next":"check"},
+         {"name":"check","type":"inspection","cycle_time":"1m","rework":"repair","next":"out"},
+         {"name":"repair","type":"conveyor","capacity":3,"travel_time":"1h","next":"check"},
+         {"name":"out","type":"sink"})",
+      R"({"name":"id","object":"in","kind":"body_id"},
+         {"name":"verdict","object":"check","kind":"verdict"})"));
+  plant.add_reading(kMinute, "id", "A");
+  plant.add_reading(kMinute + kSecond, "verdict", "rework");
+  plant.add_reading(3 * kMinute, "id", "B");
+  ASSERT_THAT(list_ids(plant.run_until(5 * kMinute), "repair"),
+              ElementsAre("A"));
+  load_inventory(plant, 6 * kMinute, {{"repair", {"B"}}});
+  EXPECT_EQ(plant.run_until(3 * kHour).get_totals().shipped, 2);
+  correct_part(plant, 4 * kHour, {{"part", "A"}, {"move_to", "repair"}});
+  EXPECT_EQ(plant.run_until(6 * kHour).get_totals().shipped, 2);
+}
+
+// The flow needs 24 of the transfer's 40 credits.
+TEST(InventoryTest, ReplacedContentsOfATransferDoNotBlockItsSender) {
+  TestPlant plant(format_plant_file(
+      R"({"name":"in","type":"source","interval":"1m","next":"link"},
+         {"name":"link","type":"transfer","capacity":40,"travel_time":"12m","next":"out"},
+         {"name":"out","type":"sink"})"));
+  json ids;
+  for (int index = 0; index < 12; ++index)
+    ids.push_back(fmt::format("V{}", index));
+  load_inventory(plant, kHour + kSecond, {{"link", ids}});
+  const int departed_count = plant.count_departed("in");
+  EXPECT_EQ(plant.run_until(2 * kHour + kSecond).count_departed("in"),
+            departed_count + 60);
+}
+
+TEST(InventoryTest, OutputIsUndeterminedIfNoFlowExplainsTheContents) {
+  TestPlant plant(format_plant_file(
+      R"({"name":"in","type":"source","next":"weld"},
+         {"name":"weld","type":"station","cycle_time":"1m","next":"belt"},
+         {"name":"belt","type":"conveyor","capacity":9,"travel_time":"1h","next":"out"},
+         {"name":"out","type":"sink"})",
+      R"({"name":"count","object":"weld","kind":"counter"})"));
+  plant.add_reading(kSecond, "count", 0);
+  const auto has_undetermined_output = [&](Duration time, const json& ids) {
+    const auto from =
+        list_flow_samples(plant.get_definition(),
+                          plant.run_until(time - kMinute).take_snapshot());
+    load_inventory(plant, time, {{"weld", json::array()}, {"belt", ids}});
+    const json values = describe_undetermined_values(
+        plant.get_definition(), kTestStartTime + time - kMinute, from,
+        list_flow_samples(plant.get_definition(), plant.take_snapshot()));
+    return values["undetermined"][0]["quantity"] == "job_count";
+  };
+  EXPECT_TRUE(has_undetermined_output(2 * kMinute, json::array({"A"})));
+  EXPECT_FALSE(has_undetermined_output(4 * kMinute, json::array({"A"})));
+  // The counter and the earlier inventories determine the flow.
+  EXPECT_FALSE(has_undetermined_output(6 * kMinute, {"A", "B"}));
 }
 
 TEST(InventoryTest, RejectsGeneratedIdThatATransferMayHide) {

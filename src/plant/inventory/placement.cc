@@ -9,6 +9,7 @@
 #include "plant/flow/transit_time.h"
 #include "plant/inventory/gate_settlement.h"
 #include "plant/inventory/move_paths.h"
+#include "plant/inventory/shipment_corrections.h"
 #include "plant/resources/availability.h"
 #include "plant/resources/loans.h"
 #include "plant/state/held_parts.h"
@@ -18,6 +19,7 @@ namespace twinwarp::plant {
 namespace {
 
 using Delivery = PlacementRecord::Delivery;
+using ClaimPurpose = PartClaimRecord::Purpose;
 
 // Keeps a census within kMaxSendsPerInstant.
 constexpr std::uint32_t kMaxCensusPartCount = 65536;
@@ -91,8 +93,8 @@ void release_claimed_part(Step& step, const PartClaimRecord& claim) {
           step.get_view().search_records<InTransitRecord>(
               [&](auto, const auto& other) { return other.identity.id == id; }))
     withdraw_in_transit(step, record);
-  if (claim.is_removal == 0) return;
-  report_withdrawal(step, id);
+  if (claim.purpose == ClaimPurpose::kMove) return;
+  if (claim.purpose == ClaimPurpose::kRemoval) report_withdrawal(step, id);
   if (!slot) return;
   step.upsert_record<WithdrawalRecord>().unit_count += slot->part.unit_count;
   return_carrier(step, slot->part);
@@ -207,6 +209,24 @@ std::set<std::pair<std::uint64_t, std::uint64_t>> collect_unlisted_ids(
   return ids;
 }
 
+std::vector<Slot> copy_parts(
+    const StateView& state,
+    const std::set<std::pair<std::uint64_t, std::uint64_t>>& ids) {
+  std::vector<Slot> slots;
+  if (ids.empty()) return slots;
+  const auto append_slot = [&](const Slot& slot) {
+    if (ids.contains({slot.part.id.high, slot.part.id.low}))
+      slots.push_back(slot);
+  };
+  visit_held_parts(state,
+                   [&](const Slot& slot, Holding) { append_slot(slot); });
+  state.visit_records<InTransitRecord>(
+      [&](std::uint32_t key, const InTransitRecord& record) {
+        append_slot(copy_part_in_transit(state, key, record));
+      });
+  return slots;
+}
+
 // Returns those of the parts `ids` that have counted as a job of the area in
 // which they are, or to which their side branch returns.
 std::int64_t count_marked_parts(
@@ -220,19 +240,11 @@ std::int64_t count_marked_parts(
        !object->outputs.empty();
        ++length)
     object = &plant.objects[object->outputs[0].peer];
-  std::int64_t count = 0;
-  const auto count_part = [&](const Slot& slot) {
-    if (ids.contains({slot.part.id.high, slot.part.id.low}) &&
-        plant.area_profiles[object->area].has_exit_mark(slot.get_exit_marks()))
-      ++count;
-  };
-  const StateView state = step.get_view();
-  visit_held_parts(state, [&](const Slot& slot, Holding) { count_part(slot); });
-  state.visit_records<InTransitRecord>(
-      [&](std::uint32_t key, const InTransitRecord& record) {
-        count_part(copy_part_in_transit(state, key, record));
+  return std::ranges::count_if(
+      copy_parts(step.get_view(), ids), [&](const Slot& slot) {
+        return plant.area_profiles[object->area].has_exit_mark(
+            slot.get_exit_marks());
       });
-  return count;
 }
 
 }  // namespace
@@ -265,7 +277,9 @@ bool can_list_all_parts(const StateView& state) {
 void answer_claim(Step& step, const Message& claim) {
   const PlacementRecord copy = copy_part(step.get_view(), claim.part.id);
   if (copy.delivery == Delivery::kNone) return;
-  step.append_record(PartClaimRecord{claim.part.id, claim.flag});
+  step.append_record(PartClaimRecord{claim.part.id, claim.flag
+                                                        ? ClaimPurpose::kRemoval
+                                                        : ClaimPurpose::kMove});
   if (claim.flag) return;
   Message delivery =
       create_part_message(step, MessageKind::kInventory, copy.slot);
@@ -316,6 +330,12 @@ void record_carrier_loan(Step& step) {
   update_activity_and_timer(step);
 }
 
+void offer_unlisted_parts(Step& step) {
+  const StateView state = step.get_view();
+  for (const Slot& slot : copy_parts(state, collect_unlisted_ids(state)))
+    offer_omitted_body(step, slot);
+}
+
 void report_corrections(Step& step) {
   const StateView state = step.get_view();
   const bool is_inventory = state.find_record<InventoryRecord>() != nullptr;
@@ -358,7 +378,7 @@ void report_corrections(Step& step) {
     const bool is_unlisted = unlisted_ids.contains({id.high, id.low});
     listing.counted_count =
         is_unlisted && !is_unconfirmed && listing.identified_count == 0;
-    if (claim != nullptr ? claim->is_removal == 0
+    if (claim != nullptr ? claim->purpose != ClaimPurpose::kRemoval
                          : is_unconfirmed && is_unlisted)
       revoke_completion(step);
   }

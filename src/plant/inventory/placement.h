@@ -22,6 +22,9 @@ void store_delivery(Step& step, const Message& delivery);
 bool reserve_serial_number(Step& step, std::uint64_t serial_number);
 void record_carrier_loan(Step& step);
 
+// Calls offer_omitted_body for the parts that an inventory omits.
+void offer_unlisted_parts(Step& step);
+
 // Tells the gates, and the objects on the ways of moved bodies, what
 // place_parts is about to do.
 void report_corrections(Step& step);

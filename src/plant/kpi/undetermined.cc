@@ -9,6 +9,7 @@
 #include "absl/container/flat_hash_map.h"
 #include "plant/definition/flow_graph.h"
 #include "plant/definition/parameters.h"
+#include "plant/inventory/inventory_records.h"
 #include "plant/tracking/tracking_hooks.h"
 
 namespace twinwarp::plant {
@@ -61,8 +62,8 @@ class UndeterminedValueFinder {
     }
   }
 
-  void add_outputs() {
-    const ObjectIndexSet sampled_flow = collect_sampled_flow();
+  void add_outputs(Time start_time) {
+    const ObjectIndexSet sampled_flow = collect_sampled_flow(start_time);
     ObjectIndexSet listed_sinks;
     for (ObjectIndex index = 0; index < objects_.size(); ++index) {
       if (objects_[index].type != ObjectType::kSink ||
@@ -256,11 +257,16 @@ class UndeterminedValueFinder {
     values_.push_back(std::move(value));
   }
 
-  // Returns the objects where the model decides how many bodies go on, and
-  // those from there up to the next gates.
-  ObjectIndexSet collect_sampled_flow() const {
+  // Returns the objects where the model decides how many bodies go on, or has
+  // held another number than an inventory after `start_time`, and those from
+  // there up to the next gates.
+  ObjectIndexSet collect_sampled_flow(Time start_time) const {
     const auto samples_flow = [&](ObjectIndex index) {
       const ObjectDefinition& object = objects_[index];
+      const auto sample = to_.find(index);
+      if (sample != to_.end() &&
+          sample->second.unexplained_gain_time > start_time)
+        return true;
       return is_ungated_source(index) || object.count_regular_outputs() > 1 ||
              (object.type == ObjectType::kInspection &&
               !has_sensor(index, SensorKind::kVerdict));
@@ -334,7 +340,8 @@ std::vector<FlowSample> list_flow_samples(const PlantDefinition& definition,
   for (const ObjectState& state : snapshot.objects) {
     const ObjectDefinition& object = definition.objects[state.object];
     const StateView view(state.bytes);
-    if (!is_gate_object(object) &&
+    const Time gain_time = view.copy_record<UnexplainedGainRecord>().time;
+    if (!is_gate_object(object) && gain_time == kMinTime &&
         !view.get_core().has_condition(kHasOverrides))
       continue;
     const Parameters parameters = get_current_parameters(object, view);
@@ -346,17 +353,19 @@ std::vector<FlowSample> list_flow_samples(const PlantDefinition& definition,
                        .admitted_count = static_cast<std::int64_t>(
                            view.get_core().admitted_count),
                        .has_closed_gate = gate != nullptr && gate->is_closed(),
-                       .has_scrap_rate = parameters.scrap_rate > 0});
+                       .has_scrap_rate = parameters.scrap_rate > 0,
+                       .unexplained_gain_time = gain_time});
   }
   return samples;
 }
 
 nlohmann::json describe_undetermined_values(const PlantDefinition& definition,
+                                            Time start_time,
                                             std::span<const FlowSample> from,
                                             std::span<const FlowSample> to) {
   UndeterminedValueFinder finder(definition, from, to);
   finder.add_contents();
-  finder.add_outputs();
+  finder.add_outputs(start_time);
   return finder.describe_values();
 }
 

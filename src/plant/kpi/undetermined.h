@@ -13,7 +13,8 @@
 
 namespace twinwarp::plant {
 
-// Of an object with a gate or with changed parameters. Trivially copyable.
+// Of an object with a gate, changed parameters or an UnexplainedGainRecord.
+// Trivially copyable.
 struct FlowSample {
   ObjectIndex object = 0;
   std::uint32_t capacity = 0;
@@ -22,15 +23,17 @@ struct FlowSample {
   std::int64_t admitted_count = 0;
   std::uint32_t has_closed_gate = 0;
   std::uint32_t has_scrap_rate = 0;
+  Time unexplained_gain_time = kMinTime;
 };
 
 std::vector<FlowSample> list_flow_samples(const PlantDefinition& definition,
                                           const Snapshot& snapshot);
 
 // Returns the fields "undetermined" and "undetermined_count" for the contents
-// at `to` and the outputs since `from`. If `from` is empty, only capacities
-// give bounds.
+// at `to` and the outputs since `from`, which is at `start_time`. If `from` is
+// empty, only capacities give bounds.
 nlohmann::json describe_undetermined_values(const PlantDefinition& definition,
+                                            Time start_time,
                                             std::span<const FlowSample> from,
                                             std::span<const FlowSample> to);
 // Likewise for the contents alone, with the capacities of the plant file.

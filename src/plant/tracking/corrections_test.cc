@@ -27,6 +27,55 @@ TEST(VerdictTest, ReadingReplacesTheSampledOutcome) {
   EXPECT_EQ(plant.run_until(122 * kMinute).get_totals().scrapped, 1);
 }
 
+TEST(VerdictTest, PartWaitsForALateVerdictOnlyAfterAReportedPass) {
+  for (const bool reports_passes : {true, false}) {
+    TestPlant plant(format_line("paint", "verdict"));
+    // The inspections end after 61 and 121 minutes.
+    plant.add_reading(61 * kMinute - kSecond, "sensor",
+                      reports_passes ? "pass" : "scrap");
+    plant.add_reading(121 * kMinute + kSecond, "sensor", "rework");
+    plant.run_until(122 * kMinute);
+    EXPECT_EQ(plant.count_held("repair"), reports_passes ? 1 : 0);
+  }
+}
+
+TEST(VerdictTest, FullTransferPushesNoPassedPartToRepair) {
+  TestPlant plant(format_plant_file(
+      R"({"name":"in","type":"source","next":"check"},
+         {"name":"check","type":"inspection","cycle_time":"1m","rework":"repair","next":"link"},
+         {"name":"repair","type":"conveyor","capacity":9,"travel_time":"1h","next":"check"},
+         {"name":"link","type":"transfer","capacity":2,"travel_time":"5m","next":"out"},
+         {"name":"out","type":"sink"})",
+      R"({"name":"count","object":"check","kind":"counter"},
+         {"name":"verdict","object":"check","kind":"verdict"})"));
+  for (int count = 0; count <= 4; ++count) {
+    plant.add_reading(count * kMinute + 1, "count", count);
+    plant.add_reading(count * kMinute + 1, "verdict", "pass");
+  }
+  EXPECT_EQ(plant.run_until(30 * kMinute).count_held("repair"), 0);
+  EXPECT_EQ(plant.get_totals().shipped, 4);
+}
+
+TEST(TransferPullTest, PulledPartTakesTheFirstIdInTransit) {
+  TestPlant plant(format_plant_file(
+      R"({"name":"in","type":"source","interval":"1m","next":"link"},
+         {"name":"link","type":"transfer","capacity":40,"travel_time":"5m","next":"weld"},
+         {"name":"weld","type":"station","cycle_time":"10s","next":"belt"},
+         {"name":"belt","type":"conveyor","capacity":40,"travel_time":"9h","next":"out"},
+         {"name":"out","type":"sink"})",
+      R"({"name":"count","object":"weld","kind":"counter"})"));
+  plant.add_reading(1, "count", 0);
+  // The plant's transfer takes 15 s less.
+  for (int count = 1; count <= 12; ++count)
+    plant.add_reading((count + 5) * kMinute - (count > 3 ? 5 : -10) * kSecond,
+                      "count", count);
+  const nlohmann::json parts =
+      plant.run_until(kHour).get_state("belt")["parts"];
+  ASSERT_EQ(parts.size(), 12);
+  for (std::size_t index = 0; index < parts.size(); ++index)
+    EXPECT_EQ(parts[index]["id"], fmt::format("P0-{}", index));
+}
+
 TEST(VerdictTest, PolledVerdictAppliesToOneInspection) {
   TestPlant plant(format_line("paint", "verdict"));
   for (Duration time = kHour; time < 2 * kHour; time += kMinute) {

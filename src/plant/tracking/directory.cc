@@ -308,6 +308,27 @@ void apply_announcement(Step& step, Slot& arrival) {
   step.erase_record(record);
 }
 
+void rotate_transit_identities(Step& step, Slot& arrival) {
+  Identity first = {.id = arrival.part.id,
+                    .arrival_time = arrival.arrival_time,
+                    .previous_object = arrival.get_previous_object(),
+                    .variant = arrival.part.variant,
+                    .color = arrival.part.color,
+                    .is_adopted = arrival.part.is_adopted != 0};
+  const Identity last = first;
+  Identity* previous = &first;
+  step.get_view().visit_records<InTransitRecord>(
+      [&](std::uint32_t, const InTransitRecord& record) {
+        if (record.identity.id == PartId{}) return;
+        *previous = record.identity;
+        previous = &step.modify_record(&record).identity;
+      });
+  if (previous == &first) return;
+  *previous = last;
+  assign_identity(arrival, first);
+  if (has_directory(step)) report_location(step, last.id);
+}
+
 void rename_part(Step& step, std::uint32_t position, PartId id,
                  std::optional<DepartureReason> reason) {
   replace_id(step, Slot(step.get_slot(position)), id, reason);

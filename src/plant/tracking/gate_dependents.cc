@@ -552,6 +552,7 @@ void find_gate_dependents(PlantDefinition& plant) {
   ObjectDefinitions& objects = plant.objects;
   mark_side_branches(objects);
   assign_flow_ranks(objects);
+  assign_reachable_sinks(objects);
   for (const SensorDefinition& sensor : plant.sensors) {
     if (is_gate(sensor.kind) || sensor.kind == SensorKind::kCount) {
       objects[sensor.object].section = measure_section(plant, sensor.object);

@@ -73,12 +73,19 @@ Level get_entry_level(Step& step) {
 
 // Returns the level at which the part at position 0, or else the next one, may
 // leave by `output`.
-Level get_output_level(Step& step, std::size_t output) {
+Level get_output_level(Step& step, const SearchRecord& search,
+                       std::size_t output) {
   const ObjectDefinition& object = step.get_object();
   const bool is_rework = output >= object.count_regular_outputs();
   const bool needs_rework =
       has_finished_part(step) && step.get_slot(0).verdict == Verdict::kRework;
-  return is_rework && !needs_rework ? Level::kSideBranch : Level::kPrediction;
+  if (!is_rework || needs_rework) return Level::kPrediction;
+  // A lack of space is no evidence against a reported verdict.
+  const bool has_verdicts =
+      step.get_view().copy_record<VerdictRecord>().last_verdict !=
+      Verdict::kNone;
+  return has_verdicts && search.kind == SearchKind::kPush ? Level::kPartCount
+                                                          : Level::kSideBranch;
 }
 
 // Returns the limit of `search` after the next part has left this object.
@@ -192,7 +199,7 @@ std::optional<Outcome> serve_pull(Step& step, SearchRecord& search) {
   if (count_credits(step, output) == 0) return Outcome::kInconclusive;
   const bool is_empty = step.get_core().part_count == 0;
   const Level level =
-      std::max({get_exit_level(step), get_output_level(step, output),
+      std::max({get_exit_level(step), get_output_level(step, search, output),
                 is_empty ? get_entry_level(step) : Level::kPrediction});
   if (!check_level(search, level)) return Outcome::kNotFound;
   if ((!is_empty || step.get_object().type == ObjectType::kSource) &&
@@ -241,7 +248,7 @@ std::optional<std::size_t> find_open_output(Step& step, SearchRecord& search) {
        index < end; ++index) {
     const std::size_t output = get_link(step, search, index);
     if (has_push_credit(step, search, output) &&
-        check_level(search, get_output_level(step, output))) {
+        check_level(search, get_output_level(step, search, output))) {
       return output;
     }
   }
@@ -402,7 +409,7 @@ bool ask_next_neighbor(Step& step, SearchRecord& search) {
                         ? std::bit_cast<SearchArgument>(
                               compute_remaining_limit(step, search))
                         : search.argument};
-    if (is_push ? check_level(search, get_output_level(step, index))
+    if (is_push ? check_level(search, get_output_level(step, search, index))
                 : prepare_input(step, search, index, request)) {
       const ObjectDefinitions& objects = step.get_plant().objects;
       if (objects[link.peer].lp != objects[step.get_index()].lp) {

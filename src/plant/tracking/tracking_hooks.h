@@ -111,6 +111,10 @@ void report_departure(Step& step, PartId id, DepartureReason reason);
 bool is_awaiting_identity(const Step& step);
 // Gives `arrival` the identity that it got in transit.
 void apply_announcement(Step& step, Slot& arrival);
+// A pull has brought `arrival` through this transfer without a delay. It gets
+// the identity of the first part in transit, and each of those gets the next
+// one's, so that no ID overtakes another.
+void rotate_transit_identities(Step& step, Slot& arrival);
 inline void assign_identity(Slot& slot, const Identity& identity) {
   slot.part.id = identity.id;
   slot.part.variant = identity.variant;

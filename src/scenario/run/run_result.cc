@@ -55,31 +55,6 @@ void merge_outcome(const pb::RunOutcome& part, pb::RunOutcome& merged) {
   merged.mutable_crossings()->MergeFrom(part.crossings());
 }
 
-void merge_interval(const pb::RunResult::Interval& part,
-                    pb::RunResult::Interval& merged) {
-  merged.mutable_lane_loads()->append(part.lane_loads());
-  auto& longest = *merged.mutable_area_bottlenecks();
-  for (const auto& entry : part.area_bottlenecks()) {
-    update_longest_active(entry.second, longest[entry.first]);
-  }
-}
-
-// The lanes of one split may have run on different nodes.
-void complete_interval(const plant::PlantDefinition& definition,
-                       pb::RunResult::Interval& interval) {
-  if (interval.lane_loads().empty()) return;
-  auto loads = decode_array<plant::StationLoad>(interval.lane_loads());
-  interval.clear_lane_loads();
-  plant::pool_lane_loads(definition, loads);
-  pb::Bottleneck candidate;
-  for (const plant::StationLoad& load : loads) {
-    candidate.set_object(load.object);
-    candidate.set_milliseconds(load.milliseconds);
-    update_longest_active(candidate,
-                          (*interval.mutable_area_bottlenecks())[load.area]);
-  }
-}
-
 void complete_period(const plant::PlantDefinition& definition,
                      pb::RunResult::Period& period) {
   auto loads = decode_array<plant::StationLoad>(period.loads());
@@ -125,8 +100,6 @@ void merge_all_but_samples(const pb::RunResult& part, pb::RunResult& merged) {
   merged.mutable_due_evidence()->append(part.due_evidence());
   for (int scope = 0; scope < part.final_contents_size(); ++scope)
     merged.mutable_final_contents()->at(scope) += part.final_contents(scope);
-  for (int index = 0; index < part.intervals_size(); ++index)
-    merge_interval(part.intervals(index), *merged.mutable_intervals(index));
   for (int index = 0; index < part.periods_size(); ++index)
     merged.mutable_periods(index)->mutable_loads()->append(
         part.periods(index).loads());
@@ -154,7 +127,6 @@ void KpiRecorder::record_totals(plant::KpiTotals totals) {
     std::ranges::sort(sample.stations, {}, &plant::ActiveTime::object);
   if (result_.samples().empty() || sample.time == window_start_time_)
     window_start_ = sample;
-  if (!result_.samples().empty()) record_interval(previous_, sample);
   if (sample.time == end_time_) {
     if (window_end_time_ < end_time_) {
       record_period(window_start_, window_end_);
@@ -165,7 +137,6 @@ void KpiRecorder::record_totals(plant::KpiTotals totals) {
     window_end_ = sample;
   }
   result_.add_samples(plant::encode_kpi_totals(totals));
-  previous_ = std::move(sample);
 }
 
 void KpiRecorder::record_period(const StationSample& from,
@@ -176,32 +147,6 @@ void KpiRecorder::record_period(const StationSample& from,
     plant::ActiveTime increase = to.stations[index];
     increase.add_times(from.stations[index], -1);
     append_record(loads, meter.measure_load(increase));
-  }
-}
-
-void KpiRecorder::record_interval(const StationSample& from,
-                                  const StationSample& to) {
-  plant::StationLoadMeter meter(*definition_, {from.time, to.time});
-  pb::RunResult::Interval& interval = *result_.add_intervals();
-  pb::Bottleneck candidate;
-  pb::Bottleneck* longest = nullptr;
-  // Sorted by object, like `to`.
-  std::span lane_stations(definition_->lane_stations);
-  for (std::size_t index = 0; index < to.stations.size(); ++index) {
-    plant::ActiveTime increase = to.stations[index];
-    increase.add_times(from.stations[index], -1);
-    if (index == 0 || increase.area != to.stations[index - 1].area)
-      longest = &(*interval.mutable_area_bottlenecks())[increase.area];
-    while (!lane_stations.empty() && lane_stations[0].station < increase.object)
-      lane_stations = lane_stations.subspan(1);
-    if (!lane_stations.empty() && lane_stations[0].station == increase.object) {
-      append_record(*interval.mutable_lane_loads(),
-                    meter.measure_load(increase));
-      continue;
-    }
-    candidate.set_object(increase.object);
-    candidate.set_milliseconds(meter.compute_load(increase));
-    update_longest_active(candidate, *longest);
   }
 }
 
@@ -251,8 +196,6 @@ pb::RunResult merge_run_results(std::vector<pb::RunResult> parts) {
 
 void complete_run_result(const plant::PlantDefinition& definition,
                          pb::RunResult& result) {
-  for (pb::RunResult::Interval& interval : *result.mutable_intervals())
-    complete_interval(definition, interval);
   for (pb::RunResult::Period& period : *result.mutable_periods())
     complete_period(definition, period);
   auto& crossings = *result.mutable_outcome()->mutable_crossings();
@@ -269,14 +212,6 @@ void complete_run_result(const plant::PlantDefinition& definition,
   for (const std::vector<ObjectIndex>& cycle : cycles) {
     result.mutable_outcome()->add_deadlocks()->mutable_objects()->Add(
         cycle.begin(), cycle.end());
-  }
-}
-
-void update_longest_active(const pb::Bottleneck& candidate,
-                           pb::Bottleneck& longest) {
-  if (std::pair(candidate.milliseconds(), longest.object()) >
-      std::pair(longest.milliseconds(), candidate.object())) {
-    longest = candidate;
   }
 }
 

@@ -43,7 +43,6 @@ class KpiRecorder : public RunRecorder {
     std::vector<plant::ActiveTime> stations;
   };
 
-  void record_interval(const StationSample& from, const StationSample& to);
   void record_period(const StationSample& from, const StationSample& to);
   void record_final_state(const Snapshot& snapshot);
 
@@ -54,7 +53,6 @@ class KpiRecorder : public RunRecorder {
   Time window_end_time_;
   StationSample window_start_;
   StationSample window_end_;
-  StationSample previous_;
   pb::RunResult result_;
 };
 
@@ -64,11 +62,6 @@ pb::RunResult merge_run_results(std::vector<pb::RunResult> parts);
 // Derives what needs the whole plant, which `result` must cover.
 void complete_run_result(const plant::PlantDefinition& definition,
                          pb::RunResult& result);
-
-// Replaces `longest` if `candidate` was active longer, or as long and has a
-// lower object index.
-void update_longest_active(const pb::Bottleneck& candidate,
-                           pb::Bottleneck& longest);
 
 plant::KpiTotals get_sample_totals(const pb::RunResult& result,
                                    int sample_index);

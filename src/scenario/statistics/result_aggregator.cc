@@ -73,8 +73,8 @@ void append_bottleneck(const BottleneckCounts& counts, int replication_count,
   for (const auto& [object, count] : counts) {
     if (count.first_count > mode.second) mode = {object, count.first_count};
   }
-  // A series has the highest load instead, and no candidates.
-  if (max_candidate_count > 0 &&
+  // A series has no candidates: its intervals are too short to decide.
+  if (max_candidate_count == 0 ||
       2 * static_cast<int>(mode.second) <= replication_count)
     mode = {plant::kNoObject, 0};
   estimates.add_objects(mode.first);
@@ -247,22 +247,6 @@ std::vector<MetricValues> ResultAggregator::derive_rows(
 
 void ResultAggregator::count_bottlenecks(const pb::RunResult& run,
                                          std::size_t view) {
-  const auto count_interval = [&](std::size_t interval,
-                                  const pb::RunResult::Interval& bottlenecks) {
-    const auto count_bottleneck = [&](std::size_t scope,
-                                      const pb::Bottleneck& bottleneck) {
-      if (bottleneck.milliseconds() == 0) return;
-      ++rows_[get_row_index(scope, interval)]
-            .bottleneck_counts[view][bottleneck.object()]
-            .first_count;
-    };
-    pb::Bottleneck longest;
-    for (const auto& entry : bottlenecks.area_bottlenecks()) {
-      count_bottleneck(entry.first + 1, entry.second);
-      update_longest_active(entry.second, longest);
-    }
-    count_bottleneck(0, longest);
-  };
   for (std::size_t period = 0; period < period_count_; ++period) {
     // A shared baseline may have an extension that this request lacks.
     const auto& scopes =
@@ -282,9 +266,6 @@ void ResultAggregator::count_bottlenecks(const pb::RunResult& run,
       }
     }
   }
-  int sample = first_sample_;
-  for (auto interval = period_count_; interval < interval_count_; ++interval)
-    count_interval(interval, run.intervals(sample++));
 }
 
 bool ResultAggregator::meets_target(

@@ -58,3 +58,18 @@ def test_each_of_20_looped_areas_counts_a_body_once(start_cluster):
     for name in names:
         body_count = sum(object_name == name for object_name, _ in exits)
         assert 0 < body_count == areas[name]["job_count"], name
+
+
+def test_returned_body_with_a_generated_id_is_one_job(start_cluster):
+    line = create_line(create_station("weld", "500ms", initial_parts=1))
+    line[0]["interval"] = "9h"
+    plant = create_plant(line)
+    api = ApiClient(start_cluster("--initial-downtime=10s", plant=plant, node_count=1))
+    api.cluster.wait_for_commit(get_start_time(api) + 10 * SECOND)
+    (body_id,) = {event["part"] for event in list_departures(api, object="out")}
+    move = {"changes": [{"part": body_id, "move_to": "weld"}]}
+    api.cluster.wait_for_commit(commit_request(api, "/v1/changes", move) + SECOND)
+
+    job_count = api.get_json("/v1/kpis")["plant"]["job_count"]
+
+    assert job_count == 1

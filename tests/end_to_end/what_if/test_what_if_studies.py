@@ -189,6 +189,7 @@ def test_bottleneck_has_the_candidates_that_the_data_does_not_separate(start_clu
     assert kpis["plant"]["bottleneck"] is None
     expected = {"object": None, "probability": 0, "candidates": ["s2", "s0"]}
     assert result["plant"]["bottleneck"] == expected
+    assert set(result["series"]["bottleneck"]["object"]) == {None}
 
     report = run_twinwarp("what-if", "--url", cluster.url).stdout
     assert "bottleneck: undetermined\nany of these may gain most: s2, s0;" in report
