@@ -44,8 +44,9 @@ _KEEP_ALIVE_SECONDS = 2
 _SHORT_SESSION_SECONDS = 20
 # Until a new hold has reached all nodes, they mark further values as bad quality.
 _HOLD_SETTLING_SECONDS = 1
-# A source is behind once its watermark is 2 s old; this leaves a margin.
-_BEHIND_SECONDS = 2.5
+# A source is behind once its watermark is this old.
+_CURRENT_SECONDS = 2
+_BEHIND_SECONDS = _CURRENT_SECONDS + 0.5
 
 
 @dataclasses.dataclass
@@ -361,8 +362,12 @@ class OpcUaBridge:
                 )
                 continue
             messages = await self._collect_messages(client, result, timeout)
-            # A hold during a backlog would stall commit for the whole plant.
-            may_lack_hold &= not result.MoreNotifications
+            # Unless the next response makes it current, a hold would stall commit.
+            next_watermark_age = (
+                time.time_ns() - server_time + self._disorder_nanoseconds
+            ) / 1e9 + subscription.keep_alive_interval
+            if result.MoreNotifications or next_watermark_age >= _CURRENT_SECONDS:
+                may_lack_hold = False
             if messages and may_lack_hold:
                 await self._run_in_worker(client, subscription, self._start_hold)
                 may_lack_hold = False

@@ -61,15 +61,25 @@ class BridgeTest(unittest.TestCase):
         messages = [result.NotificationMessage]
         return self.bridge._store_messages(result, messages, queue_size, 10 * SECOND)
 
-    def test_only_a_connection_without_a_backlog_holds_before_its_values(self) -> None:
+    @mock.patch("time.time_ns", return_value=100 * SECOND)
+    def test_only_a_current_server_holds_before_its_values(self, _: mock.Mock) -> None:
         self.writer.hold_at_commit_point.return_value = 0
         self.writer.get_wait_seconds.return_value = 0
         self.bridge._progress.needs_current_values = True
         self.bridge._save_progress = mock.Mock()
-        for has_backlog in (True, False):
+        for has_backlog, server_second, expected_calls in (
+            (True, 100, ["write", "write"]),
+            (False, 99, ["write", "write"]),
+            (False, 100, ["hold_at_commit_point", "write", "write"]),
+        ):
+            self.writer.reset_mock()
             self.bridge._progress.next_number = 1
+            server_time = datetime.fromtimestamp(server_second, timezone.utc)
             responses = [
-                ua.PublishResponse(Parameters=create_result(number, number))
+                ua.PublishResponse(
+                    ResponseHeader=ua.ResponseHeader(server_time),
+                    Parameters=create_result(number, number),
+                )
                 for number in (1, 2)
             ]
             responses[0].Parameters.MoreNotifications = has_backlog
@@ -78,8 +88,12 @@ class BridgeTest(unittest.TestCase):
             with self.assertRaises(OSError):
                 subscription = Subscription(1, 1, 9)
                 asyncio.run(self.bridge._forward_notifications(client, subscription))
-            hold_count = self.writer.hold_at_commit_point.call_count
-            self.assertEqual(hold_count, 0 if has_backlog else 1)
+            calls = [
+                name
+                for name, *_ in self.writer.method_calls
+                if name in ("hold_at_commit_point", "write")
+            ]
+            self.assertEqual(calls, expected_calls)
 
     def test_overflow_is_bad_quality_from_the_previous_value_on(self) -> None:
         self.store_result(create_result(1, 1), queue_size=1)

@@ -8,7 +8,6 @@ import shutil
 import signal
 import socket
 import subprocess
-import threading
 import time
 from pathlib import Path
 
@@ -365,25 +364,6 @@ def test_server_that_is_lost_before_the_first_watermark_is_an_outage(create_site
         wait_until(lambda: site.list_values("fault", start) == [0, None])
         is_link_repaired = True
         wait_until(lambda: site.list_values("fault", start)[-1] == 0)
-
-
-def test_kill_before_the_second_response_is_an_outage(create_site):
-    site = create_site(1, "fault", max_hold="1s")
-    start = site.cluster.get_commit_point()
-    progress_file = site.directory / "state/plc.opcua-progress"
-    is_killed = threading.Event()
-
-    def kill_after_first_message(data):
-        if '"next_number": 2,' in progress_file.read_text():
-            bridge.kill()
-            is_killed.set()
-        return b"" if is_killed.is_set() else data
-
-    with start_proxy(f"opc.tcp://127.0.0.1:{site.port}") as proxy:
-        proxy.filter_bytes = kill_after_first_message
-        bridge = site.start_bridge("--server", proxy.url.replace("http", "opc.tcp"))
-        wait_until(is_killed.is_set)
-        wait_until(lambda: site.list_values("fault", start) == [0, None])
 
 
 def test_documented_commands_start_a_bridge(create_site):

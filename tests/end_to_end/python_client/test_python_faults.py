@@ -147,6 +147,17 @@ def test_close_states_whether_the_writer_was_a_poll(
     assert set(nodes[0].poll_headers) == {expected_header}
 
 
+@pytest.mark.parametrize("state", ["behind", "expired"])
+def test_writer_holds_at_the_commit_point_unless_it_is_lost(nodes, state):
+    nodes[0].catalog["commit_point"] = "1970-01-01T00:00:05.000000000Z"
+    nodes[0].catalog["sources"] = [{"name": "cell-7", "holding": False, "state": state}]
+    with create_writer(nodes, follows_clock=False) as writer:
+        writer.hold_at_commit_point()
+        watermarks = {request["watermark"] for request in nodes[0].requests} - {None}
+
+    assert watermarks == ({5 * SECOND} if state == "behind" else set())
+
+
 def test_writer_sends_a_backlog_after_the_main_thread_has_returned(nodes):
     script = f"""
 import atexit, twinwarp
