@@ -19,6 +19,10 @@ Each test of the layers with threads ran in its own process, 40 times if it has 
 | `HttpServerTest.AbortedStreamWithoutChunksResetsItsConnection` | The expected reset could arrive before the client's `shutdown`, which then threw. It needs no long stall. | The read reports the reset in either order. | 4 of 40; 0 of 300 |
 | `TcpNetworkTest.PrefersANewDiskToTheMemberThatItWillReplace` | The preference ends 2 s after the successor's last frame, and the test could stall for that long. | The test controls that clock. | 4 of 40; 0 of 300 |
 
+Under ThreadSanitizer, `HostResolverTest.ErrorNamesHostAndCause` got a false report in 24 of 400 runs with delays of up to 0.2 s. Two threads shared an `absl::Status`, and the lookup thread released it last.
+Abseil orders that release by an atomic decrement in `Status::UnrefNonInlined`, which is in Debian's uninstrumented library. Any error that crosses threads can show this,
+so `tools/tsan-suppressions.txt` now has that release, as it has RocksDB's. Afterwards 0 of 400 runs failed.
+
 The end-to-end suite ran twice with a library that stalls one thread and one sync of each process for up to 0.4 s, about every 3 s. That causes a failover each second.
 
 | Test | Cause | Fix | Failures before; after |
