@@ -111,7 +111,8 @@ absl::StatusOr<Value> BatchBuilder::convert_value(SensorIndex sensor,
       sensor < get_plant().sensors.size()) {
     const std::string& declared = get_plant().sensors[sensor].unit;
     if (!declared.empty() && declared != sample.stated_unit &&
-        is_known_unit(declared) && is_known_unit(sample.stated_unit)) {
+        have_different_scales(canonicalize_unit(declared),
+                              canonicalize_unit(sample.stated_unit))) {
       TWINWARP_RETURN_IF_ERROR(
           check_unit(sensor, sample.time, sample.stated_unit));
     }

@@ -2,7 +2,11 @@
 
 #include <re2/re2.h>
 
+#include <array>
+#include <map>
 #include <string>
+
+#include "absl/strings/str_split.h"
 
 namespace twinwarp {
 namespace {
@@ -26,6 +30,31 @@ constexpr const char* kNamePattern =
     R"(minutes?|h|hrs?|hours?|std|d|days?|pcs?|pieces?|parts?|stk?|)"
     R"(st\x{FC}ck|units?|counts?|cycles?|[kmg]b|bytes?))";
 
+// Each row has the units of one quantity. "|" joins those with equal scales.
+constexpr auto kQuantities = std::to_array<const char*>(
+    {"ma a ka", "mv v kv", "w kw Mw", "j kj wh kwh Mwh", "n dan kn lbf",
+     "ncm nm knm", "pa hpa|mbar kpa bar Mpa psi", "c f k",
+     "um|µm mm cm m in|inch ft", "ms s min h", "g kg t lb", "ml l m3|m³ gal",
+     "ml/min l/h l/min|lpm l/s m3/h|m³/h gpm", "mm/s m/min m/s"});
+
+// The indexes of each unit's quantity and scale.
+using ScaleTable = std::map<std::string, std::pair<int, int>, std::less<>>;
+
+ScaleTable create_scale_table() {
+  ScaleTable table;
+  int quantity = 0;
+  int scale = 0;
+  for (const char* row : kQuantities) {
+    for (const auto names : absl::StrSplit(row, ' ')) {
+      for (const auto name : absl::StrSplit(names, '|'))
+        table[std::string(name)] = {quantity, scale};
+      ++scale;
+    }
+    ++quantity;
+  }
+  return table;
+}
+
 }  // namespace
 
 bool is_known_unit(std::string_view text) {
@@ -39,6 +68,15 @@ bool is_known_unit(std::string_view text) {
   const re2::StringPiece piece(text.data(), text.size());
   return RE2::FullMatch(piece, kPattern) &&
          !RE2::FullMatch(piece, kMissingValue);
+}
+
+bool have_different_scales(std::string_view first, std::string_view second) {
+  static const ScaleTable kScales = create_scale_table();
+  const auto left = kScales.find(first);
+  const auto right = kScales.find(second);
+  return left != kScales.end() && right != kScales.end() &&
+         left->second.first == right->second.first &&
+         left->second.second != right->second.second;
 }
 
 }  // namespace twinwarp

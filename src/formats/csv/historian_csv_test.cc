@@ -936,7 +936,8 @@ TEST_F(HistorianCsvTest, UnitBesideTheValueMustBeTheSensors) {
   for (const char* table :
        {"time,a ({0})\n{1},2", "time,a\n,{0}\n{1},2", "time,a\n,[{0}]\n{1},2",
         "time,tag,value [{0}]\n{1},a,2", "time,tag,value,Unit\n{1},a,2,{0}"}) {
-    for (const std::string_view unit : {"A", "Amps", "avg", "kA"}) {
+    for (const std::string_view unit :
+         {"A", "Amps", "avg", "L1", "min", "kA"}) {
       const std::string text =
           fmt::format(fmt::runtime(table), unit, "2027-01-07T06:00:00Z");
       const auto file = parse_plant_readings(text, *plant, options);
