@@ -1,6 +1,6 @@
 # A changed capacity kept an oven's default reservation
 
-- **Found by:** the model tester, with `capacity_change_keeps_exit_reservation.py`.
+- **Found by:** an independent model-run test of the model, with `capacity_change_keeps_exit_reservation.py`.
 - **Symptom:** A what-if gave 317 jobs with `changes`, and 460 with the same value in an edited plant.
 - **Cause:** The default of `reserve_exit` was derived once, from the file.
 - **Fix:** The buffer reports its capacity to the oven, also that of its bypass, and `CurrentObject` derives

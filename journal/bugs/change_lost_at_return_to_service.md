@@ -1,6 +1,6 @@
 # A `set` was lost at a return to service
 
-- **Found by:** the plant tester, with `change_lost_at_return_to_service.py`.
+- **Found by:** an independent model-run test of the plant, with `change_lost_at_return_to_service.py`.
 - **Symptom:** `remove: false` and a `set` in one request were acknowledged, and the value did not change.
 - **Cause:** Readings of one instant run in the order of `Parameter`, and an object out of service rejected
   every `set`.

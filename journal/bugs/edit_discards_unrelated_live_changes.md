@@ -1,6 +1,6 @@
 # An edit discarded unrelated live changes
 
-- **Found by:** the plant tester, with `edit_discards_unrelated_live_changes.py`.
+- **Found by:** an independent model-run test of the plant, with `edit_discards_unrelated_live_changes.py`.
 - **Symptom:** Adding a color discarded a live `variant_mix`; station to inspection discarded a live
   `cycle_time`.
 - **Cause:** `revise_overrides` erased the weights of both attributes for a difference in either, and all

@@ -79,6 +79,6 @@ Now a node receives two large segments at a time, and a sender that holds two ke
 
 ## Still open
 
-- Without a script: writers without a hold are admitted until the account is exhausted, and the account omits fragmentation. Behind a silent hold, a tester saw
+- Without a script: writers without a hold are admitted until the account is exhausted, and the account omits fragmentation. Behind a silent hold, an independent model-run test saw
   75 MiB of growth with a budget of 64 MiB. Counting an estimate of the heap [stopped ingest](heap_pressure_exhausts_account.md).
   Queries, repairs, backups and the log still hold a whole compressed segment or tail.

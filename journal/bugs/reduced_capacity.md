@@ -1,6 +1,6 @@
 # An object exceeded its reported capacity
 
-- **Found by:** the review of known issues (K9), with `reduced_capacity.py`.
+- **Found by:** the review of known issues, with `reduced_capacity.py`.
 - **Symptom:** After a live change, a state had 10 parts and `capacity` 2.
 - **Cause:** A change discards no part, but the state reported the new value at once.
 - **Fix:** While an object has more parts than a changed capacity, its state has their number as `capacity`

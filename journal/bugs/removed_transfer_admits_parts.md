@@ -1,6 +1,6 @@
 # A removed or stopped transfer admitted parts
 
-- **Found by:** the plant tester, with `removed_transfer_admits_parts.py`.
+- **Found by:** an independent model-run test of the plant, with `removed_transfer_admits_parts.py`.
 - **Symptom:** 10 of 10 parts entered a transfer that was out of service.
 - **Cause:** Revoking credits, reporting the removal and granting credits again each took `travel_time`.
 - **Fix:** The sender keeps its credits, and `kTransferStatus` suspends them without delay. Revoking without

@@ -1,6 +1,6 @@
 # A repeated apply reverted a time zone
 
-- **Found by:** the plant tester, with `repeated_apply_reverts_time_zone.py`.
+- **Found by:** an independent model-run test of the plant, with `repeated_apply_reverts_time_zone.py`.
 - **Symptom:** The second apply of a downloaded file with another `time_zone` ran on the former zone's hours.
 - **Cause:** Outdated `utc_offsets` were recognized only by the running calendar of the same name.
 - **Fix:** Offsets that any revision has stored, but never for this zone, are ignored. Comparing with tzdata

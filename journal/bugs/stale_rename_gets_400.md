@@ -1,6 +1,6 @@
 # A stale rename got 400
 
-- **Found by:** the operator tester (K10), with `stale_rename_gets_400.py`.
+- **Found by:** an independent model-run test of the operator's tools, with `stale_rename_gets_400.py`.
 - **Symptom:** The second of two renames from one revision got 400 instead of 409.
 - **Cause:** The errors of the file were returned before `base_revision` was checked.
 - **Fix:** A stale `base_revision` gets 409 unless the file equals the running plant.

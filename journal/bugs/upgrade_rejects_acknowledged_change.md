@@ -1,6 +1,6 @@
 # An upgrade rejected acknowledged changes
 
-- **Found by:** the operator tester, with `upgrade_rejects_acknowledged_change.py`.
+- **Found by:** an independent model-run test of the operator's tools, with `upgrade_rejects_acknowledged_change.py`.
 - **Symptom:** An `insert` and an `add_sensor` that af517d9 had acknowledged for a time after the upgrade
   became `rejected_change`.
 - **Cause:** Model version 3 dropped their handlers, and that of changes by area for inserted spares.
