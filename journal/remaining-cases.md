@@ -15,11 +15,17 @@ The fixes of version 6 added further cases, which their authors read from the co
 | After a power loss of the bridge's machine without `--will-topic`, the death of a QoS 0 or Sparkplug sensor that is no KPI sensor can be dropped | [mqtt_publishers_and_restarts](bugs/mqtt_publishers_and_restarts.md) |
 | An OPC UA bridge that is killed during a backlog of several messages, after a clean stop, starts no outage | [opcua_kill_before_hold](bugs/opcua_kill_before_hold.md) |
 | An OPC UA backlog in one message that takes over `max_hold` + 7 s can cost the hold | [opcua_reconnects_and_gaps](bugs/opcua_reconnects_and_gaps.md) |
+| A writer without a hold whose first nine polls span a failover starts no outage if it stops within the next nine | [failover_forgets_poller](bugs/failover_forgets_poller.md) |
+| After two outages of equal length within 16 polls, a third one is missed | [slow_poller_gets_modeled_jobs](bugs/slow_poller_gets_modeled_jobs.md) |
+| The event feed shows an inventory's exchange of two bodies as a rename, if the object records another discrepancy later in that instant | [event_feed_misnames_bodies](bugs/event_feed_misnames_bodies.md) |
+| A table of two text columns with an unknown header, above another table, can pass for title rows | [unknown_table_passes_for_title](bugs/unknown_table_passes_for_title.md) |
+| "Set contents" in the dashboard adopts a new body for an upper-case ID, if the real one has lower-case letters and is in another object | [dashboard_misreads_mixes_and_contents](bugs/dashboard_misreads_mixes_and_contents.md) |
 | `feed` misses a resend or correction whose response is lost, if it is sealed and the primary restarts before the retry | [feed_misses_resends_of_late_readings](bugs/feed_misses_resends_of_late_readings.md) |
 | An edit within 64 jobs of the upgrade to version 6 keeps a line's outdated cycle factor | [estimates_outlive_their_origin](bugs/estimates_outlive_their_origin.md) |
 | Repeated overloads can exceed `memory_budget`, since queries, repairs, backups and the log hold a whole compressed segment or tail | [overload_exceeds_memory](bugs/overload_exceeds_memory.md) |
 | The lag can grow with orders that a change's check has missed, or with a query step that decodes a large checkpoint | [faster_line_with_large_plan](bugs/faster_line_with_large_plan.md), [large_states_block_protocol_thread](bugs/large_states_block_protocol_thread.md) |
 | An epoch with another cause during a drain may wait for the copy of a tail | [move_replaces_quorum_of_log](bugs/move_replaces_quorum_of_log.md) |
+| Two simultaneous `declare-lost` commands that together exceed the limit can each declare one node and fail, if the coordinator changes or none is elected | [refused_declaration_declares_first_node](bugs/refused_declaration_declares_first_node.md) |
 
 The remaining cases of orders and sparse sensors belong to the known issues on those topics,
 whose tests show only some of them.

@@ -11,13 +11,13 @@
 |---|---|
 | The audit of the large plant had never finished | [It finishes](large-run.md) |
 | A generated ID beyond an object's limit became two parts | [It is rejected](bugs/inventory_duplicates_body.md) |
-| Beyond 16 areas in a loop, each exit counted | [Those areas record IDs](bugs/many_looped_areas_count_every_exit.md) |
+| Beyond 16 areas in a loop, each exit counted | [Those areas record IDs](bugs/many_looped_areas_count_every_exit.md), up to 4,096 |
 | A repeated plan of job numbers was built again | [It is recognized, or gets 409](order-sequences.md) |
 | The backtest's content target had gained two standard errors | The target is the original one again, and [cases miss it](../docs/plant-validation.md#forecasts) |
 | `bottleneck` was wrong in up to half of its answers | [It is null unless decided](bottleneck.md), which it seldom is in a balanced plant |
 | A feeder took blocking for failures; a queue lay on the wrong side of counted lanes | [Feeders](bugs/feeder_takes_blocking_for_failures.md), [lanes](bugs/queue_moves_before_counted_lanes.md) |
 | A node without a quorum accepted a revoked token for settings, drains and declarations | [It asks three control nodes](bugs/revoked_token_acts_through_absent_node.md) |
-| An area's token could close any source, or empty another area | [It gets 403](bugs/area_token_affects_other_area.md) |
+| An area's token could close any source, or empty another area | [It gets 403](bugs/area_token_affects_other_area.md), except for [a body whose move is not committed](bugs/area_inventory_takes_uncommitted_body.md) |
 | A kill during a release of history reported damage | [The order of the writes](bugs/killed_release_reports_damage.md) |
 | A deleted source, and a writer without a hold that polls, counted as observed | [Both are outages](outage-sources.md) |
 | A unit in a value was dropped, whatever it was | [It must be the sensor's](bugs/error_text_is_stored_as_number.md) |
@@ -33,7 +33,6 @@
 | A restore revives a token that was revoked after the last backup, if all disks are gone | No copy of the revocation exists. `restore` lists the valid tokens. |
 | The audit entry of a request without a quorum is on one disk | Declaring a node lost must work without a quorum. The entry cannot reach nodes that are absent. |
 | A lost last record of a log is not detected | The disk equals one whose write was interrupted. It counts as an old disk. |
-| A machine whose clocks were all stopped dates a line without a timestamp too early | It has [no local evidence](bugs/resumed_machine_uses_old_time.md). Asking the coordinator first would add a round trip to each request, and was not built. |
 | Equal pulses with one timestamp count once, and a retried line without a timestamp twice | A retry and a second request have the same bytes, and line protocol has no sequence. |
 | A writer of changes without a hold counts as observed after it has stopped | It sends nothing, whether it or its station has stopped. |
 | A source that reaches only dead nodes loses its hold | No live node can tell it from a dead source, which must not stop commit. |
@@ -68,9 +67,10 @@
 | A speculative read can lack other LPs' parts | [Only marked](bugs/speculative_read_omits_other_lps.md) |
 | Losses and KPI shares differ by milliseconds; refusal counts lack a refusal that only a copy got; `commit_point` in responses to writes has no order between nodes | Not tried |
 | After a failover, a delayed copy in line protocol can win on a connection that is still open | [Narrowed](bugs/line_protocol_drops_returning_state.md) |
+| A machine whose clocks were all stopped dates a line without a timestamp too early | It has [no local evidence](bugs/resumed_machine_uses_old_time.md). Asking the coordinator first would add a round trip to each request, and was not built. |
 | Telegraf and a real PLC have never been run | Neither was available |
 
-The [known issues](../docs/known-issues.md) have the state of the delayed heartbeat, of two devices on one sensor, and of a revoked token's upgrade.
+The [known issues](../docs/known-issues.md) have the state of the delayed heartbeat, of two devices on one sensor, and of a revoked token during an interrupted upgrade.
 
 ## Contradictions
 
