@@ -1,6 +1,6 @@
 # Status called a zone's loss survivable while a member was silent
 
-- **Found by** a review of [an earlier fix](wait_misses_silent_node_when_saturated.md), and reproduced in a scripted test.
+- **Found by** a review of [an earlier fix](wait_misses_silent_node.md), and reproduced in a scripted test.
 - **Cause.** A silent member that leads no LP ends no epoch before its eviction. `healthy` considered it, and the zone verdict did not.
 - **Fix.** Both use one condition.
 - **Test.** `ZoneLinkFaultTest.ASilentMemberIsARiskBeforeItsEviction`.
