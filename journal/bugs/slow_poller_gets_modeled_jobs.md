@@ -8,6 +8,7 @@
 - **Fix.** The `DELETE` states that it ends a poll, with `Twinwarp-Poll: true`. The Python `Writer` sets that unless it has written one sensor again after more than 2 s,
   so that unchanged programs work; `is_poll` overrides it. The interval is the longest recurring one of the last 16 absences, which an overdue poll no longer erases.
   Absences under 0.5 s are left out. Without that, a double poll had a second outage, and one modeled job, before its interval recurred.
+  The last absence counts too unless it was overdue. An independent test showed that a poller which doubled its pauses otherwise got 17 modeled jobs (`APollerThatBacksOffHasNoFurtherOutage`).
 - **Tests.** `CloseOutageTest.AStatedPollMayLastLongerThanItsTimeout`, `APollOfSeveralHoldsHasNoOutageOnceItsIntervalRecurs`, `APollersOutagesDoNotExtendItsTimeout`,
   `test_second_slow_poll_of_a_writer_starts_no_outage` and `test_close_states_whether_the_writer_was_a_poll`.
 - **Cost.** Up to 64 bytes more for each poller in the register. A `Writer` that is no poller, but writes each sensor once in two consecutive runs, has its second outage late, by `max_hold` plus twice its absence.

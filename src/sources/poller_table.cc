@@ -70,7 +70,10 @@ std::optional<pb::Poller> create_poller(const pb::ControlState& state,
   if (absences.size() >= kMaxAbsenceCount) absences.erase(absences.begin());
   absences.Add(static_cast<std::uint32_t>(std::max<Duration>(absence, 0) /
                                           kMillisecond));
-  const Duration expected_absence = compute_expected_absence(poller);
+  // An absence that was not overdue need not recur, since a poller may back
+  // off.
+  const Duration expected_absence = std::max<Duration>(
+      compute_expected_absence(poller), last->has_deadline() ? absence : 0);
   // Unlike a connector that restarts, a poller is mostly absent.
   if (is_poll || expected_absence > hold_duration) {
     poller.set_deadline(close.watermark() +

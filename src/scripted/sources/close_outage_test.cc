@@ -207,6 +207,13 @@ TEST_F(CloseOutageTest, APollOfConsecutiveHoldsHasNoOutageFromItsSecondOn) {
   EXPECT_EQ(send_poll(), outage_count);
 }
 
+TEST_F(CloseOutageTest, APollerThatBacksOffHasNoFurtherOutage) {
+  start_cluster();
+  for (Duration absence = kSecond; absence <= 32 * kSecond; absence *= 2)
+    poll_gate(absence);
+  EXPECT_EQ(std::ranges::count(list_outage_flags(), kOutage), 1);
+}
+
 TEST_F(CloseOutageTest, APollersOutagesDoNotExtendItsTimeout) {
   start_cluster();
   for (const Duration absence : {80 * kSecond, 40 * kSecond, 15 * kSecond}) {
