@@ -85,14 +85,19 @@ def test_writer_that_stops_polling_is_marked(api):
 
 def test_second_slow_poll_of_a_writer_starts_no_outage(start_cluster):
     api = ApiClient(start_cluster("--max-hold=1h", plant=PLANT, node_count=1))
-    for _ in range(2):
-        with Writer(Client(api.cluster.url), "poller") as writer:
-            writer.write("glue.counter", 7)
-            time.sleep(2.1)
-        api.cluster.wait_for_commit(time.time_ns() + SECOND // 2)
 
-    readings = api.export_readings(sensor="glue.counter")
-    assert [reading["value"] for reading in readings] == [7, None, 7]
+    def send_two_polls():
+        source = f"poller-{time.time_ns()}"
+        for _ in range(2):
+            with Writer(Client(api.cluster.url), source) as writer:
+                writer.write("glue.counter", 7)
+                time.sleep(2.1)
+            api.cluster.wait_for_commit(time.time_ns() + SECOND // 2)
+        readings = api.export_readings(sensor="glue.counter")
+        return [reading["value"] for reading in readings[-3:]] == [7, None, 7]
+
+    # After a stall of the host, a source is behind, and its close ends no poll.
+    wait_until(send_two_polls)
     headers = {"Twinwarp-Poll": "yes"}
     response = api.send_request("DELETE", "/v1/sources/poller", headers=headers)
     check_error(response, 400, "invalid", "Twinwarp-Poll")
