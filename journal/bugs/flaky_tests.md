@@ -31,6 +31,10 @@ The end-to-end suite ran twice with a library that stalls one thread and one syn
 | `test_speculative_reads_are_labeled` | A new scheduler could start its forecast within the 1 s fault of another test's fixture, and rightly predicted a repair. | It waits for a forecast that starts outside the fault. | 2 of 20; 0 of 20 |
 | `test_each_value_is_stored_once` | It needs the primaries to remember heartbeats for 12 s, which a failover ends, [as documented](../../docs/telegraf.md). | Its `failure_timeout` is 20 s. | 6 of 10; 0 of 10 |
 
+A further run delayed a share of all socket calls, syncs and thread starts by up to 25 ms, which causes no failovers. Of 1,752 tests, `test_python_writer_does_not_block` failed.
+It read the late archive to show that three nearly full disks had blocked a reading. But the two other nodes store that reading, and a read takes the first three replies: it listed such a reading in 217 of 500 requests.
+The documentation allows that. The test and that of `feed` now require `"archived": false` for a probe, and the first also that the writer has reported no refusal yet.
+
 **Left as they are**, since they need a load far above that of CI:
 
 - `HttpServerTest.ClientThatSendsOversizedBodyReceivesTheRefusal` fails if a stall exceeds the server's linger timeout of 5 s.

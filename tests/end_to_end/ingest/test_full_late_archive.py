@@ -9,8 +9,9 @@ from harness.faulty_cluster import FaultyCluster
 from harness.feed import run_feed
 from harness.markers import requires_virtual_devices
 from ingest_support import INGEST_PLANT, export_readings, list_holding_sources
-from local_cluster import wait_until
+from local_cluster import parse_time, wait_until
 from mqtt_support import Peer, run_bridge, run_broker
+from support.api_contract import create_reading
 
 pytestmark = requires_virtual_devices
 
@@ -29,8 +30,23 @@ def run_cluster_with_full_archive(directory, plant=None, max_hold="10s"):
         yield cluster
 
 
+def get_probe_time(cluster):
+    return parse_time(cluster.get_json("/v1/status")["start_time"]) + 1
+
+
+def is_probe_archived(cluster):
+    """A read cannot tell: it may list what only the two other nodes have stored."""
+    sensors = cluster.get_json("/v1/sensors")["sensors"]
+    sensor = next(x["name"] for x in sensors if x["kind"] == "analog")
+    body = {"readings": [create_reading(sensor, get_probe_time(cluster), 1)]}
+    response = cluster.send_until_decided("POST", "/v1/readings", body)
+    return response.json["refused"][0]["archived"]
+
+
 def count_late_readings(cluster):
-    return cluster.send_until_decided("GET", "/v1/late-readings").body.count(b"\n")
+    """Omits the probe."""
+    target = f"/v1/late-readings?from={get_probe_time(cluster)}"
+    return cluster.send_until_decided("GET", target).body.count(b"\n")
 
 
 def test_bridge_keeps_its_hold_and_the_reading_through_a_crash(tmp_path):
@@ -71,7 +87,7 @@ def test_python_writer_does_not_block(tmp_path):
             try:
                 sensors = 500 * ["seal.flow"]
                 list(executor.map(writer.write, sensors, range(500), timeout=30))
-                assert count_late_readings(cluster) == 0
+                assert not is_probe_archived(cluster) and refusals == []
             finally:
                 cluster.disks[0].free_disk_space()
 
@@ -85,7 +101,7 @@ def test_feed_regains_its_hold_behind_a_late_backlog(tmp_path, generated_plant):
         with run_feed(cluster.endpoints, 30_000, *options) as report:
             wait_until(lambda: not list_holding_sources(cluster))
             wait_until(lambda: list_holding_sources(cluster))
-            assert count_late_readings(cluster) == 0
+            assert not is_probe_archived(cluster)
             cluster.disks[0].free_disk_space()
 
         assert count_late_readings(cluster) == report["refused"] > 200_000
