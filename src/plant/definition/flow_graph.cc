@@ -40,6 +40,17 @@ bool is_body_link(const ObjectDefinition&, const Link& link) {
   return link.credit_mode != CreditMode::kComponent;
 }
 
+bool is_lane_of(const ObjectDefinitions& objects, ObjectIndex last,
+                ObjectIndex member) {
+  constexpr std::size_t kMaxLaneLength = 64;
+  for (std::size_t length = 0; length < kMaxLaneLength && last != kNoObject;
+       ++length) {
+    if (last == member) return true;
+    last = find_main_neighbor(objects, objects[last], true);
+  }
+  return false;
+}
+
 bool is_main_input(const ObjectDefinitions& objects, const Link& input) {
   const ObjectDefinition& sender = objects[input.peer];
   return input.peer_link < sender.count_regular_outputs() &&

@@ -30,6 +30,10 @@ bool is_body_link(const ObjectDefinition& object, const Link& link);
 // Also excludes the rework link.
 bool is_regular_body_link(const ObjectDefinition& object, const Link& output);
 
+// Whether `member` is `last`, or shortly before it in the main flow.
+bool is_lane_of(const ObjectDefinitions& objects, ObjectIndex last,
+                ObjectIndex member);
+
 // Whether `input` is neither the rework link nor a minor share of its sender.
 bool is_main_input(const ObjectDefinitions& objects, const Link& input);
 

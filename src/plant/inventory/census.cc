@@ -380,6 +380,10 @@ void handle_inventory_message(Step& step, const Event& event) {
       return join_census(step);
     case InventoryStep::kOmittedBody:
       return answer_omitted_body(step, event, message);
+    case InventoryStep::kCollectedBody:
+      return forward_collected_body(step, message.part.id);
+    case InventoryStep::kCollectionEnd:
+      return move_departure(step, event.sender, message);
     case InventoryStep::kShipmentClaim:
       step.append_record(PartClaimRecord{message.part.id,
                                          PartClaimRecord::Purpose::kShipment});

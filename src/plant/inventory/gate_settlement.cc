@@ -8,6 +8,7 @@
 #include "plant/definition/flow_graph.h"
 #include "plant/definition/parameters.h"
 #include "plant/flow/area_exits.h"
+#include "plant/inventory/shipment_corrections.h"
 #include "plant/tracking/contents.h"
 #include "plant/tracking/gates.h"
 #include "plant/tracking/missed_reads.h"
@@ -109,6 +110,11 @@ void forward_flow_correction(Step& step, FlowCorrectionMessage message) {
         (object.is_in_side_branch || !peer.is_in_side_branch))
       outputs.push_back(output);
   }
+  if (message.collects_gains) {
+    step.upsert_record<CollectedFlowRecord>() = {
+        step.get_time(),
+        outputs.empty() ? kNoObject : object.outputs[outputs.back()].peer};
+  }
   std::int64_t output_count = std::ssize(outputs);
   for (const std::size_t output : outputs) {
     message.count = count / output_count--;
@@ -135,6 +141,13 @@ void append_census_gain(Step& step, const CensusGainRecord& record) {
   if (step.get_view().count_records<CensusGainRecord>() == kMaxCensusGainCount)
     step.erase_record(step.get_view().find_record<CensusGainRecord>());
   step.append_record(record);
+}
+
+void record_unexplained_gain(Step& step) {
+  // The parts in a counter's object are before its gate.
+  if (step.get_object().has_completion_sensor) return;
+  auto& unexplained = step.upsert_record<UnexplainedGainRecord>();
+  unexplained = {step.get_time(), unexplained.time};
 }
 
 // Clears `count` of the counter's debt, and corrects the jobs behind it.
@@ -209,8 +222,9 @@ void settle_counter_debt(Step& step, GateCensusRecord census) {
 }
 
 // What a counter has supplied and an inventory has not listed has left. Returns
-// whether `message` continues.
-bool collect_gains(Step& step, FlowCorrectionMessage& message) {
+// whether `message` continues. Sets `omitted` to the real IDs that it counts.
+bool collect_gains(Step& step, FlowCorrectionMessage& message,
+                   std::vector<OmittedIdRecord>& omitted) {
   const ObjectDefinition& object = step.get_object();
   if (!has_parameter(object, Parameter::kInventory)) return true;
   const StateView state = step.get_view();
@@ -232,10 +246,14 @@ bool collect_gains(Step& step, FlowCorrectionMessage& message) {
            return other.time >= message.census_time;
          }))
       gain += record.count;
-    // An omitted body stays no job, since it would be a second one if it
-    // returns.
-    const std::int64_t omitted_count =
+    const std::int64_t identified_count =
         std::clamp<std::int64_t>(-gain, 0, former.identified_count);
+    omitted = extract_records<OmittedIdRecord>(
+        step, [](const auto&) { return true; });
+    omitted.resize(std::min<std::size_t>(omitted.size(), identified_count));
+    // Any other real ID stays no job, since it would be a second one if it
+    // returns.
+    const std::int64_t omitted_count = identified_count - std::ssize(omitted);
     message.count += gain + omitted_count;
     if (const auto* const record =
             step.get_view().find_record<UnexplainedGainRecord>();
@@ -294,11 +312,7 @@ void report_placement(Step& step, bool is_inventory, std::int64_t gain,
                       bool has_unknown_bodies) {
   const ObjectDefinition& object = step.get_object();
   if (gain != 0) append_census_gain(step, {step.get_time(), gain});
-  // The parts in a counter's object are before its gate.
-  if (gain != 0 && is_inventory && !object.has_completion_sensor) {
-    auto& unexplained = step.upsert_record<UnexplainedGainRecord>();
-    unexplained = {step.get_time(), unexplained.time};
-  }
+  if (gain != 0 && is_inventory) record_unexplained_gain(step);
   const SectionPlacementMessage boundary = {.is_inventory = is_inventory};
   SectionPlacementMessage message = boundary;
   message.gain = gain;
@@ -382,14 +396,17 @@ void handle_flow_correction(Step& step, FlowCorrectionMessage message) {
   uncount_passages(step, message.count);
   // One in a loop cannot tell a body from its repeated pass.
   if (is_closed && !step.get_object().section.is_in_loop) return;
+  std::vector<OmittedIdRecord> omitted;
   if (!message.collects_gains) {
     message.count =
         absorb_census_gains(step, message.count, message.census_time);
-  } else if (!collect_gains(step, message)) {
+  } else if (!collect_gains(step, message, omitted)) {
+    if (message.count != 0) record_unexplained_gain(step);
     return;
   }
   if (!is_closed) uncount_completions(step, message.count);
   forward_flow_correction(step, message);
+  for (const auto& [id] : omitted) forward_collected_body(step, id);
 }
 
 std::int64_t absorb_census_gains(Step& step, std::int64_t count,

@@ -109,6 +109,23 @@ struct ListingRecord {
   std::uint16_t has_baseline = 0;
 };
 
+// A real ID that this object's last inventory has withdrawn, until its gains
+// are collected. The first was nearest the exit.
+struct OmittedIdRecord {
+  static constexpr RecordKind kKind = RecordKind{304};
+
+  PartId id;
+};
+
+// This object has passed on collected gains at `time`, to `receiver` or as a
+// sink.
+struct CollectedFlowRecord {
+  static constexpr RecordKind kKind = RecordKind{305};
+
+  Time time = kMinTime;
+  std::uint64_t receiver = kNoObject;
+};
+
 // The last inventory that changed the number of parts here by bodies which no
 // flow accounts for. The jobs behind this object may be off by those.
 struct UnexplainedGainRecord {
@@ -267,6 +284,11 @@ enum class InventoryStep : std::uint16_t {
   kOmittedBody,
   // The reply to that, if the sink ships `part`.
   kShipmentClaim,
+  // Follows a FlowCorrectionMessage that counts the omitted `part` as a job.
+  kCollectedBody,
+  // To the home object: that correction has ended at the sender. With `flag`,
+  // it has shipped `part`.
+  kCollectionEnd,
 };
 
 // From a settled counter to the next gates: `count` of the parts that have

@@ -486,9 +486,9 @@ TEST(InventoryTest, OnlyALaterInventoryCorrectsTheJobsBehindACounter) {
     plant.add_reading(kSecond, "count", 0);
     list_store(kMinute, json::array({"B"}));
     EXPECT_EQ(plant.get_totals().shipped, 0) << initial_count;
-    // B is omitted and returns, and two counted parts leave.
+    // B is omitted and returns, which revokes its job. Two counted parts leave.
     list_store(2 * kMinute, json::array());
-    EXPECT_EQ(plant.get_totals().shipped, 0) << initial_count;
+    EXPECT_EQ(plant.get_totals().shipped, 1) << initial_count;
     plant.add_reading(4 * kMinute, "count", 1);
     plant.add_reading(5 * kMinute, "count", 2);
     list_store(6 * kMinute, json::array({"B"}));

@@ -13,9 +13,8 @@
 namespace twinwarp::plant {
 namespace {
 
-// Bound the time of one event. A longer move corrects only a shipment.
+// Bounds the time of one event. A longer move corrects only a shipment.
 constexpr std::size_t kMaxPathLength = 4096;
-constexpr std::size_t kMaxLaneLength = 64;
 
 struct Crossing {
   ObjectIndex sender = kNoObject;
@@ -23,16 +22,6 @@ struct Crossing {
   // -1 on the way to the holder, and 1 on the way to the listing object.
   int sign = 0;
 };
-
-bool is_lane_of(const ObjectDefinitions& objects, ObjectIndex last,
-                ObjectIndex member) {
-  for (std::size_t length = 0; length < kMaxLaneLength && last != kNoObject;
-       ++length) {
-    if (last == member) return true;
-    last = find_main_neighbor(objects, objects[last], true);
-  }
-  return false;
-}
 
 // Returns the input by which a body has presumably reached `index`, or null.
 // At a merge, that is the lane of `other`.

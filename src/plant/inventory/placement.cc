@@ -24,6 +24,8 @@ using ClaimPurpose = PartClaimRecord::Purpose;
 // Keeps a census within kMaxSendsPerInstant.
 constexpr std::uint32_t kMaxCensusPartCount = 65536;
 constexpr std::size_t kMaxBranchLength = 64;
+// Each costs an event for each object up to the sink.
+constexpr std::size_t kMaxOmittedIdCount = 256;
 // The flow resumes this long after a census, so that the state at the time of
 // the request has the requested positions.
 constexpr Duration kPlacementHoldTime = kMillisecond;
@@ -227,6 +229,16 @@ std::vector<Slot> copy_parts(
   return slots;
 }
 
+void record_omitted_ids(Step& step, const std::vector<Slot>& slots) {
+  extract_records<OmittedIdRecord>(step, [](const auto&) { return true; });
+  std::size_t count = 0;
+  for (const Slot& slot : slots) {
+    if (is_real_id(step.get_plant(), slot.part.id) &&
+        count++ < kMaxOmittedIdCount)
+      step.append_record(OmittedIdRecord{slot.part.id});
+  }
+}
+
 // Returns those of the parts `ids` that have counted as a job of the area in
 // which they are, or to which their side branch returns.
 std::int64_t count_marked_parts(
@@ -382,7 +394,12 @@ void report_corrections(Step& step) {
                          : is_unconfirmed && is_unlisted)
       revoke_completion(step);
   }
-  if (is_inventory) step.upsert_record<ListingRecord>() = listing;
+  if (is_inventory) {
+    step.upsert_record<ListingRecord>() = listing;
+    record_omitted_ids(step, listing.has_baseline != 0
+                                 ? copy_parts(step.get_view(), unlisted_ids)
+                                 : std::vector<Slot>());
+  }
   if (has_placements)
     report_placement(step, is_inventory, gain, has_unknown_bodies);
 }

@@ -104,4 +104,27 @@ void ship_accepted_bodies(Step& step) {
   }
 }
 
+void forward_collected_body(Step& step, const PartId& id) {
+  const auto flow = step.get_view().copy_record<CollectedFlowRecord>();
+  const bool has_passed = flow.time == step.get_time();
+  if (has_passed && flow.receiver != kNoObject) {
+    send_inventory_message(step, flow.receiver, InventoryStep::kCollectedBody,
+                           {.part = {.id = id}});
+  } else if (has_passed || !step.has_type(ObjectType::kSink)) {
+    send_inventory_message(
+        step, get_home_object(step.get_plant(), id),
+        InventoryStep::kCollectionEnd,
+        {.flag = step.has_type(ObjectType::kSink), .part = {.id = id}});
+  }
+}
+
+void move_departure(Step& step, ObjectIndex object, const Message& message) {
+  const auto* const found =
+      step.get_view().find_record_by_id<DepartureRecord>(message.part.id);
+  if (found == nullptr || found->reason != DepartureReason::kWithdrawn) return;
+  DepartureRecord& departure = step.modify_record(found);
+  departure.object = object;
+  if (message.flag) departure.reason = DepartureReason::kShipped;
+}
+
 }  // namespace twinwarp::plant

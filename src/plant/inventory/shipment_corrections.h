@@ -30,4 +30,10 @@ void report_accepted_bodies(Step& step);
 // On a sink: ships them, after the recalls.
 void ship_accepted_bodies(Step& step);
 
+// Handles InventoryStep::kCollectedBody, so that the return of `id` revokes the
+// jobs that it has got.
+void forward_collected_body(Step& step, const PartId& id);
+// Handles InventoryStep::kCollectionEnd from `object`.
+void move_departure(Step& step, ObjectIndex object, const Message& message);
+
 }  // namespace twinwarp::plant

@@ -76,6 +76,48 @@ TEST(TransferPullTest, PulledPartTakesTheFirstIdInTransit) {
     EXPECT_EQ(parts[index]["id"], fmt::format("P0-{}", index));
 }
 
+TEST(TransferPullTest, SightingWaitsForItsBodyInTransit) {
+  TestPlant plant(format_plant_file(
+      R"({"name":"in","type":"source","next":"weld"},
+         {"name":"weld","type":"station","cycle_time":"20s","next":"link"},
+         {"name":"link","type":"transfer","capacity":10,"travel_time":"2m","next":"out"},
+         {"name":"out","type":"sink"})",
+      R"({"name":"in","object":"in","kind":"body_id"},
+         {"name":"out","object":"out","kind":"body_id"})"));
+  for (int index = 1; index <= 30; ++index) {
+    const std::string id = fmt::format("V{}", index);
+    plant.add_reading(index * 55 * kSecond, "in", id);
+    plant.add_reading((index * 55 + 135) * kSecond, "out", id);
+  }
+  const PartTotals totals = plant.run_until(kHour).get_totals();
+  EXPECT_EQ(totals.entered, 30);
+  EXPECT_EQ(totals.shipped, 30);
+}
+
+TEST(LanePullTest, SightingPullsFromTheLaneOfItsBody) {
+  TestPlant plant(format_plant_file(
+      R"({"name":"in","type":"source","next":"weld"},
+         {"name":"weld","type":"station","cycle_time":"25s","next":["a","b","spare"]},
+         {"name":"a","type":"station","cycle_time":"93s","next":"store"},
+         {"name":"b","type":"station","cycle_time":"93s","next":"store"},
+         {"name":"spare","type":"station","cycle_time":"93s","next":"store"},
+         {"name":"store","type":"buffer","capacity":5,"next":"out"},
+         {"name":"out","type":"sink"})",
+      R"({"name":"in","object":"in","kind":"body_id"},
+         {"name":"a","object":"a","kind":"body_id"},
+         {"name":"b","object":"b","kind":"body_id"},
+         {"name":"out","object":"out","kind":"body_id"})"));
+  for (int index = 1; index <= 30; ++index) {
+    const std::string id = fmt::format("V{}", index);
+    plant.add_reading(index * 55 * kSecond, "in", id);
+    plant.add_reading((index * 55 + 25) * kSecond, index % 2 == 1 ? "a" : "b",
+                      id);
+    plant.add_reading((index * 55 + 112) * kSecond, "out", id);
+  }
+  EXPECT_EQ(plant.run_until(kHour).count_departed("spare"), 0);
+  EXPECT_EQ(plant.get_totals().shipped, 30);
+}
+
 TEST(VerdictTest, PolledVerdictAppliesToOneInspection) {
   TestPlant plant(format_line("paint", "verdict"));
   for (Duration time = kHour; time < 2 * kHour; time += kMinute) {

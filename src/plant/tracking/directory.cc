@@ -140,6 +140,14 @@ const ComponentRecord* find_component(const StateView& state,
       });
 }
 
+const InTransitRecord* find_transit_record(const StateView& state,
+                                           const PartId& id) {
+  return state.search_records<InTransitRecord>(
+      [&](std::uint32_t, const InTransitRecord& record) {
+        return record.identity.id == id;
+      });
+}
+
 // Returns the identity in a message, for a part that has it from now on.
 Identity read_identity(const Step& step, const Message& message) {
   return {.id = message.part.id,
@@ -161,10 +169,7 @@ std::optional<Slot> replace_identity(Step& step, const PartId& id,
   } else if (const auto* const component = find_component(state, id)) {
     former = component->slot;
     assign_identity(step.modify_record(component).slot, identity);
-  } else if (const auto* const record = state.search_records<InTransitRecord>(
-                 [&](std::uint32_t, const InTransitRecord& other) {
-                   return other.identity.id == id;
-                 })) {
+  } else if (const auto* const record = find_transit_record(state, id)) {
     assign_identity(former, record->identity);
     step.modify_record(record).identity = identity;
   } else {
@@ -393,6 +398,8 @@ void handle_claim_message(Step& step, const Event& event,
   if (!step.get_core().has_tracking_flag(kIsLocked)) {
     if (message.flag) {
       slot = take_part(step, message.part.id);
+      if (find_transit_record(step.get_view(), message.part.id) != nullptr)
+        outcome = kInTransit;
     } else if (offer && !was_just_sent(step, message.part.id)) {
       slot = replace_identity(step, message.part.id, *offer);
       const auto position = find_position(step.get_view(), offer->id);

@@ -54,7 +54,9 @@ bool name_anonymous_part(Step& step, PartId id);
 enum ClaimOutcome : std::uint8_t {
   kExchanged,
   kRelocated,
-  kExchangedAndWithdrawn
+  kExchangedAndWithdrawn,
+  // A relocation has failed, because the part is in transit.
+  kInTransit
 };
 
 // Asks `holder` to exchange the identity `id` for that of the part at

@@ -319,15 +319,17 @@ TEST(TrackingPropertyTest, SurplusBodiesAreNotLostReadsOfTheSink) {
   }
 }
 
-// At the end, six sightings wait for parts that no search can bring.
+// At the end, several sightings wait for parts that no search can bring.
 TEST(TrackingPropertyTest, SinkCountsSightingsWhosePartsCannotArrive) {
-  PropertyRun run(18523, /*is_faultless=*/true);
-  EXPECT_LE(std::abs(run.compute_output_error()), 3);
+  for (const std::uint64_t seed : {18523, 15575, 13202}) {
+    PropertyRun run(seed, /*is_faultless=*/true);
+    EXPECT_LE(std::abs(run.compute_output_error()), 3) << "seed=" << seed;
+  }
 }
 
 // Known issue: A sink's faultless reader can disagree with its jobs.
 TEST(TrackingPropertyTest, SinkWithAReaderIgnoresScrapAndMissingParts) {
-  for (const std::uint64_t seed : {7001, 15575}) {
+  for (const std::uint64_t seed : {7001, 19961}) {
     PropertyRun run(seed, /*is_faultless=*/true);
     EXPECT_NONFATAL_FAILURE(EXPECT_LE(std::abs(run.compute_output_error()), 3),
                             "");

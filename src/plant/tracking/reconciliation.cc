@@ -30,6 +30,7 @@ using Level = SearchLevel;
 // Collisions within one instant are over after this many attempts.
 constexpr std::uint32_t kQuickAttemptCount = 8;
 constexpr Duration kMaxRetryDelay = 4 * kSecond;
+constexpr Duration kTransitRetryDelay = kSecond;
 // A request to another LP may cost a network round trip, during which simulated
 // time stands still. So that no sensor can make the twin fall behind the clock,
 // each is charged with simulated time, and a gate pauses while it is ahead by
@@ -54,6 +55,12 @@ void reset_attempt(Step& step) {
              .serial_number = attempt.serial_number};
 }
 
+void delay_attempt(Step& step, Duration delay) {
+  modify_attempt(step).retry_time = step.get_time() + delay;
+  step.send_message(step.get_index(), delay,
+                    {.kind = MessageKind::kTrackingTimer});
+}
+
 // The delay is random, so that two searches do not collide again and again.
 void schedule_retry(Step& step) {
   AttemptRecord& attempt = modify_attempt(step);
@@ -63,10 +70,8 @@ void schedule_retry(Step& step) {
       Duration{1} << 2 * std::min(attempt.failure_count, 16U), kMaxRetryDelay);
   const auto delay = static_cast<Duration>(
       1 + step.draw_bits(Purpose::kRetryDelay, step.get_time()) % limit);
-  attempt.retry_time = step.get_time() + delay;
   attempt.level = Level::kPrediction;
-  step.send_message(step.get_index(), delay,
-                    {.kind = MessageKind::kTrackingTimer});
+  delay_attempt(step, delay);
 }
 
 bool is_retry_pending(Step& step) {
@@ -272,9 +277,7 @@ bool await_other_sensors(Step& step) {
   if (elapsed >= tolerance) return false;
   const Duration delay =
       std::min(1 + std::max(3 * elapsed, tolerance / 16), tolerance - elapsed);
-  modify_attempt(step).retry_time = now + delay;
-  step.send_message(step.get_index(), delay,
-                    {.kind = MessageKind::kTrackingTimer});
+  delay_attempt(step, delay);
   return true;
 }
 
@@ -434,8 +437,13 @@ bool run_search(Step& step, SearchKind kind, bool is_for_sighting,
           (modify_sighting(step).stage == SightingStage::kMisread ||
            modify_sighting(step).stage == SightingStage::kScrapped ||
            is_return_from_repair(step) || is_recovering(step, kReaderGate)));
+    const auto sighting = step.get_view().copy_record<SightingRecord>();
+    const bool has_holder = is_for_sighting &&
+                            sighting.stage == SightingStage::kKnown &&
+                            sighting.holder != kNoObject;
     argument = std::bit_cast<SearchArgument>(PullLimit{
         get_max_skipped_time(step), is_limited || can_move_surplus(step),
+        has_holder, has_holder ? sighting.holder : 0,
         is_for_sighting && needs_anonymous_part(step),
         is_for_sighting && is_return_from_repair(step)});
   }
@@ -520,7 +528,12 @@ void handle_claim_reply(Step& step, const Message& reply) {
   step.set_tracking_flag(kIsLocked, false);
   const bool is_relocation = reply.link == kRelocated;
   const std::optional<PartId> passed_id = complete_exchange(step, reply);
-  if (!reply.flag) {
+  if (reply.link == kInTransit && has_sighting(step) &&
+      is_upstream_object(step, modify_sighting(step).holder)) {
+    // A later pull brings the body, once it has arrived in its transfer.
+    modify_sighting(step).needs_relocation = false;
+    delay_attempt(step, kTransitRetryDelay);
+  } else if (!reply.flag) {
     if (modify_attempt(step).failure_count < kQuickAttemptCount) {
       schedule_retry(step);
     } else if (has_sighting(step)) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 
+#include "plant/definition/flow_graph.h"
 #include "plant/flow/flow.h"
 #include "plant/flow/jobs.h"
 #include "plant/flow/routing.h"
@@ -158,10 +159,29 @@ std::size_t get_link(Step& step, const SearchRecord& search,
   return (search.first_link + index) % count;
 }
 
-// Prefers an input on which a part is waiting, and otherwise takes turns.
+// Returns the only input whose lane has the body that `search` is for.
+std::optional<std::size_t> find_holder_input(const Step& step,
+                                             const SearchRecord& search) {
+  const auto limit = std::bit_cast<PullLimit>(search.argument);
+  if (search.kind != SearchKind::kPull || limit.has_holder == 0)
+    return std::nullopt;
+  const Links& inputs = step.get_object().inputs;
+  std::optional<std::size_t> found;
+  for (std::size_t input = 0; input < inputs.size(); ++input) {
+    if (!is_lane_of(step.get_plant().objects, inputs[input].peer, limit.holder))
+      continue;
+    if (found) return std::nullopt;
+    found = input;
+  }
+  return found;
+}
+
+// Prefers that input, then one on which a part is waiting, and otherwise takes
+// turns.
 std::uint16_t select_first_input(Step& step, const SearchRecord& search) {
   const std::size_t input_count = step.get_core().input_count;
   if (input_count <= 1) return 0;
+  if (const auto input = find_holder_input(step, search)) return *input;
   return find_next_request(step).value_or(
       (search.serial_number + search.origin) % input_count);
 }

@@ -499,7 +499,10 @@ struct PullLimit {
   // The modeled time that a part may skip at the receiver and before it. More
   // takes SearchLevel::kGate.
   Duration max_skipped_time = 0;
-  std::uint32_t is_limited = 0;
+  std::uint32_t is_limited : 1 = 0;
+  // Whether the model has the sighted body, and in which object.
+  std::uint32_t has_holder : 1 = 0;
+  std::uint32_t holder : 30 = 0;
   // Whether a part with a real ID takes that level too.
   std::uint16_t needs_anonymous_part = 0;
   // Whether a part that has failed an inspection is exempt from that.
