@@ -306,3 +306,13 @@ With that rule the seed passes all other checks, including the comparison of the
 
 With commit fefc25de, `--seed 330000000 --count 13400` and `--zones --seed 331000000 --count 6700` injected 252,000 faults in 6.4 core-hours. Two seeds failed: the one above, and
 [331005664](bugs/healed_link_is_reported_as_cut.md), whose status kept a warning. Each passes on that commit with its fix. None lost a reading or committed a wrong state.
+
+## Seeds from 59500000
+
+With commit 5e74aad8, three of 20,200 fresh seeds failed, a third of which had zones. None lost a reading or committed a wrong state. Their traces were read, and no fix was tried.
+
+| Seed | Failure | What its trace shows |
+|---|---|---|
+| 59800364 | Commit did not resume after a power cut. | One voter was declared lost. Node 5 had a new disk that refused every write, so it restarted in each recovery. Status named it, and `declare-lost` asked to stop it first, which the simulated operator never does. |
+| 59530101 | A what-if did not finish in 60 s. | Four of them shared the workers, and runs still ended every 1 to 2 s. |
+| 59500040 | An overload ended the epoch. | With 5 ms for each event and a `failure_timeout` of 120 ms, the coordinator changed once. Commit was current at the end. |
