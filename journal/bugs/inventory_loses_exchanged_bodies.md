@@ -8,14 +8,15 @@
 | The model had sent A to repair and shipped B, and the plant the reverse. The inventory revoked B's job, and withdrew A. | An omitted body that has failed an inspection takes the shipment of a recalled one | 195 | 192 |
 | A pull through a transfer overtook the parts in transit. The reader later took that ID for a lost read, and added a job. | The IDs in transit move up by one part | 189 | 184 |
 | A push before a full transfer sent passed parts to repair | That contradicts a `verdict` sensor, so it is the last resort | 185 | 181 |
-| A verdict that came a second after the modeled end of its job failed the next part | The part also waits without a gate, after a punctual pass | 170 | 164 |
+| A verdict that came a second after the modeled end of its job failed the next part | The part also waits without a gate, after a punctual pass. Undone; see below. | 170 | 164 |
 | An inventory of a transfer revoked credits, which took two travel times to return. The counter behind it adopted parts. | Credits within the capacity are only withheld | 149 | 147 |
 
 - **What is left.** 128 of the 149 follow a first inventory of generated parts, which [cannot tell](first_inventory_changes_jobs.md) an error of the flow from the initial contents. The sinks' `job_count` is now `undetermined`
   for an interval with an inventory whose difference no flow explains, unless a gate counts the bodies behind it.
 - **An ID that reaches the sink twice** cannot be avoided. Nearly all of those runs have a stop or an outage while no reader works at the sink. (a) The last conveyor stands still, and (b) it runs empty, give the same readings. The later evidence revokes the job.
 - **Failed.** Matching every omitted body with a recalled one made four outputs wrong. It would also ship the orders that a twin has started during a stop. Making pulls respect verdicts broke five runs.
-  Waiting for every verdict fixed three more runs, but costs 2 s of each cycle if a sensor reports only failures.
-- **Tests.** `OmittedBodyFromARepairTakesTheJobOfARecalledOne`, `PulledPartTakesTheFirstIdInTransit`, `FullTransferPushesNoPassedPartToRepair`, `PartWaitsForALateVerdictOnlyAfterAReportedPass`,
+- **Undone.** An independent model-run test showed that the wait for a verdict cost a bottleneck inspection 0.2 to 4% of its output, and 40% with a polled verdict. No release has it.
+  Of 4,032 other runs, 290 failed with the wait and 308 without. Waiting only after an idle time gave 304, and still cost up to 0.2%. `PassesDoNotSlowAnInspectionWithoutAGate` guards against it.
+- **Tests.** `OmittedBodyFromARepairTakesTheJobOfARecalledOne`, `PulledPartTakesTheFirstIdInTransit`, `FullTransferPushesNoPassedPartToRepair`,
   `ReplacedContentsOfATransferDoNotBlockItsSender` and `OutputIsUndeterminedIfNoFlowExplainsTheContents`. The expected failure for outages has seed 1077, since 12 passes.
 - **Cost.** Model version 6. Each participant of a census has two more events. Without verdict sensors the failed parts are sampled, and the first fix made 3 of 1,800 runs with orders fail, for 21 that it repaired.

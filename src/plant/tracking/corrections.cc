@@ -184,24 +184,20 @@ void await_verdict(Step& step) {
   if (!step.get_core().has_tracking_flag(kIsTracked)) return;
   observe_inspection(step);
   const StateView state = step.get_view();
-  const bool has_gate = find_closed_gate(state, kCompletionGate) != nullptr ||
-                        find_closed_gate(state, kReaderGate) != nullptr;
+  // Without a gate, the wait would lower the output.
+  if (find_closed_gate(state, kCompletionGate) == nullptr &&
+      find_closed_gate(state, kReaderGate) == nullptr) {
+    return;
+  }
   const auto record = state.copy_record<VerdictRecord>();
-  if (!has_gate && record.last_verdict == Verdict::kNone) return;
   const Time now = step.get_time();
-  const Duration tolerance = step.get_plant().clock_tolerance;
   auto& timing = step.upsert_record<VerdictTimingRecord>();
   const Time previous_time = std::exchange(timing.job_end_time, now);
   timing.deadline = kMinTime;
   if (record.last_verdict == Verdict::kNone ||
       record.reading_time > previous_time + timing.delay)
     return;
-  // Without a gate, a wait in vain lowers the output. So the previous job must
-  // have been reported as passed, at about its modeled end.
-  if (!has_gate && (record.last_verdict != Verdict::kPass ||
-                    record.reading_time + tolerance < previous_time))
-    return;
-  timing.deadline = now + (has_gate ? timing.delay : 0) + tolerance;
+  timing.deadline = now + timing.delay + step.get_plant().clock_tolerance;
   step.send_message(step.get_index(), timing.deadline - now,
                     {.kind = MessageKind::kTrackingTimer});
 }

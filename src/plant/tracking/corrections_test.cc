@@ -27,16 +27,15 @@ TEST(VerdictTest, ReadingReplacesTheSampledOutcome) {
   EXPECT_EQ(plant.run_until(122 * kMinute).get_totals().scrapped, 1);
 }
 
-TEST(VerdictTest, PartWaitsForALateVerdictOnlyAfterAReportedPass) {
-  for (const bool reports_passes : {true, false}) {
-    TestPlant plant(format_line("paint", "verdict"));
-    // The inspections end after 61 and 121 minutes.
-    plant.add_reading(61 * kMinute - kSecond, "sensor",
-                      reports_passes ? "pass" : "scrap");
-    plant.add_reading(121 * kMinute + kSecond, "sensor", "rework");
-    plant.run_until(122 * kMinute);
-    EXPECT_EQ(plant.count_held("repair"), reports_passes ? 1 : 0);
-  }
+TEST(VerdictTest, PassesDoNotSlowAnInspectionWithoutAGate) {
+  TestPlant plant(format_plant_file(
+      R"({"name":"in","type":"source","next":"check"},
+         {"name":"check","type":"inspection","cycle_time":"5s","next":"out"},
+         {"name":"out","type":"sink"})",
+      R"({"name":"verdict","object":"check","kind":"verdict"})"));
+  for (Duration time = 4 * kSecond; time < kHour; time += 10 * kSecond)
+    plant.add_reading(time, "verdict", "pass");
+  EXPECT_EQ(plant.run_until(kHour + kSecond).get_totals().shipped, 720);
 }
 
 TEST(VerdictTest, FullTransferPushesNoPassedPartToRepair) {
