@@ -114,7 +114,12 @@ std::optional<PartId> parse_body_id(const Value& value) {
   }
   if (find_name<std::size_t>(kFailedReadTags, normalized)) return kFailedReadId;
   if (const auto id = PartId::parse_text(text)) return id;
-  if (std::ranges::none_of(text, absl::ascii_isdigit)) return kFailedReadId;
+  const auto is_prefix = [&](std::string_view tag) {
+    return normalized.starts_with(tag);
+  };
+  if (std::ranges::none_of(text, absl::ascii_isdigit) ||
+      std::ranges::any_of(kFailedReadTags, is_prefix))
+    return kFailedReadId;
   // The next body's ID must differ from this one, although neither is usable.
   return PartId{.high = 0, .low = XXH3_64bits(text.data(), text.size()) | 2U};
 }

@@ -557,7 +557,7 @@ void apply_gate_reading(Step& step, const SensorDefinition& sensor,
   }
   if (kind == kReaderGate) {
     end_reader_outage(step,
-                      is_restated || (last_id != kFailedReadId &&
+                      is_restated || (!is_failed_read(last_id) &&
                                       parse_body_id(reading.value) == last_id));
   }
   schedule_timeout(step, kind);

@@ -353,6 +353,27 @@ TEST(GateTest, PaddedAndUnusableIdsAdmitTheirBodies) {
   }
 }
 
+// The bodies 20 and 50 fail, and the reader may be out between them.
+TEST(GateTest, ErrorCodesCountLikeAFailedRead) {
+  for (const bool has_outage : {false, true}) {
+    TestPlant plant(format_series(
+        {create_station("weld", kMinute), create_station("seal", 50 * kSecond)},
+        {create_sensor("seal", "body_id")}));
+    for (int second = 1; second < 6000; second += 2) {
+      const int body = second / 60;
+      std::string text = fmt::format("VIN{}", body);
+      if (body == 20 || body == 50)
+        text = has_outage ? "ERR 05" : fmt::format("NO READ {}", second);
+      const bool is_out = has_outage && second > 1230 && second < 3030;
+      plant.add_reading(
+          second * kSecond, "seal.body_id",
+          is_out ? Value::from_bad_quality() : Value::from_string(text));
+    }
+    EXPECT_NEAR(plant.measure_until(100 * kMinute).plant.job_count, 100, 1)
+        << has_outage;
+  }
+}
+
 TEST(GateTest, PolledCompletionBitCountsItsRisingEdges) {
   for (const bool starts_low : {true, false}) {
     TestPlant plant = create_weld_line("cycle_complete");
