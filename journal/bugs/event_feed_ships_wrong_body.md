@@ -5,3 +5,5 @@
 - **Fix.** A part takes an exit only if one remains after the parts that were further along its path.
 - **Not chosen.** Sorting all removals by their distance, which would renumber the events of instants that were right, and so move stored cursors.
 - **Test.** `FeedEventTest.RenamedPartDoesNotOvertakeTheOneThatShips`.
+- **What failed.** A further independent model-run test saw `entered` events without a part or a departure. A part also yielded to those that left on its way, as into an assembly, and then got no exit:
+  in 236 instants of 1,500 random plants. A part that has yielded now takes an exit that remains. `ConsumerOfRandomPlantsHasTheStateAfterEachInstant` checks that.

@@ -52,6 +52,11 @@ class PathResolver {
     std::erase_if(removals_, [&](auto& part) { return resolve_move(part); });
     for (const Removal& removal : removals_)
       ++nodes_[removal.object].removal_count;
+    if (!is_before_version_6_) {
+      std::erase_if(removals_, [&](auto& part) {
+        return !is_overtaking(part) && resolve_exit(part);
+      });
+    }
     std::erase_if(removals_, [&](auto& part) { return resolve_exit(part); });
     for (auto& [object, node] : nodes_) resolve_entries_at_origins(object);
     for (auto& [object, node] : nodes_) resolve_other_entries(object);
@@ -163,15 +168,21 @@ class PathResolver {
     return true;
   }
 
-  bool resolve_exit(const Removal& removal) {
+  // Whether the parts further along its path may need all exits at its end.
+  // Call it once for each removal.
+  bool is_overtaking(const Removal& removal) {
     --nodes_[removal.object].removal_count;
     const Path path = find_path_to_exit(removal.object);
     if (path.empty()) return false;
-    // The parts that were further along the path have left first.
     std::int64_t exit_count = nodes_[path.back()].balance;
     for (std::size_t index = 1; index < path.size(); ++index)
       exit_count -= nodes_[path[index]].removal_count;
-    if (exit_count <= 0 && !is_before_version_6_) return false;
+    return exit_count <= 0;
+  }
+
+  bool resolve_exit(const Removal& removal) {
+    const Path path = find_path_to_exit(removal.object);
+    if (path.empty()) return false;
     follow_path(path, removal.part);
     add_exit(path.back(), removal.part);
     return true;

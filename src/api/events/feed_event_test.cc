@@ -132,11 +132,18 @@ TEST(FeedEventTest, ConsumerOfRandomPlantsHasTheStateAfterEachInstant) {
          step < 500 && plant.get_snapshot().time < kTestStartTime + kDuration;
          ++step) {
       SCOPED_TRACE(fmt::format("seed={} step={}", seed, step));
+      // No object holds a part without an ID after the instant.
+      std::map<ObjectIndex, int> nameless_counts;
       for (const auto& event :
            plant.run_next_instant(kTestStartTime + kDuration)) {
         ASSERT_NO_FATAL_FAILURE(consumer.apply_event(event));
         ++counts[event.type];
+        if (event.part != plant::PartId{}) continue;
+        nameless_counts[event.object] +=
+            (event.type == EventType::kEntered ? 1 : 0) -
+            (event.type == EventType::kDeparted ? 1 : 0);
       }
+      ASSERT_THAT(nameless_counts, testing::Each(testing::Pair(testing::_, 0)));
       ASSERT_TRUE(consumer == ConsumerState(plant));
     }
   }
