@@ -205,3 +205,7 @@ The builds took turns on one set of machines for each size. `verify` agreed in a
 
 The five machines counted as saturated throughout each run of 05305fad. Their median lost 3 to 8% to its host, and the worst up to 22%. Of the 80, the median lost 6 to 8%, and the worst 38 to 62%.
 The ranges overlap in both jobs, so no gain is shown, and a small loss is possible. The client of the 80 lost 15 to 22% in the runs of the new builds, and 6 to 9% in the others; we do not know why.
+
+## The last run
+
+**Question.** Does the code at the end of the round keep the promises on the largest size that is available, up to the brief's 1,000 machines? The fixes of the second series have run only on 160.
