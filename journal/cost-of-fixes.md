@@ -61,3 +61,21 @@ it includes the checker, which has more checks. No run violated a promise.
 The fixes up to a38c192c were [compared with 436a7b59 on machines](where-the-time-goes.md#the-main-job-at-a38c192c). On 80, one run each with stalls and churn had a lag p99 of 1,327 against 944 ms, and a median what-if wait
 of 7.0 against 5.8 s. The nodes' CPU shares were equal, and two runs of one build differ by over 200 ms, so that shows no cost of the fixes and rules out none. Both builds fell behind on five machines.
 [With the later changes for speed](where-the-time-goes.md#after-the-changes), the p99 is lower than that of 436a7b59, and the planners' p95 is longer.
+
+At the end of the round, 9356d4cb and fc72b958 [took turns with it again](where-the-time-goes.md#at-the-end-of-the-round). Cells are the median and range of four runs, or single runs.
+
+| 80 machines with 20 planners | 436a7b59 | With the fixes |
+|---|---|---|
+| Stalls and churn: lag p99, ms | 1,263 (837-1,471) | 424 (392-453) |
+| Refused | 0.12 to 0.14% | 0.145 to 0.149% |
+| What-if wait p50, s | 6.0 (5.3-6.2) | 6.2 (5.4-6.5) |
+| p95, s | 13.4 (12.2-14.7) | 13.9 (13.0-16.0) |
+| The median machine is idle | 50 to 56% | 48 to 51% |
+| Its time for sending and receiving | 18 to 20% | 22% |
+| Largest node at the end, MiB | 483 to 529 | 402 to 489 |
+| Storage growth of a node, kB/s | 35 to 39 | 33 to 35 |
+| No fault: lag p99, ms | 240 | 237 |
+| What-if wait p50, s | 2.3 | 2.7 |
+
+Two costs are outside the ranges: 2 to 4% of each core for the network, and a slightly higher refused share, which is expected when the commit point is less often late. The median wait is longer in four of five pairs, by 0.3 to 1.1 s.
+On five machines at 300,000 readings/s the p99 fell from 3,851 to 716 ms, against 417 for 7ffd00f.

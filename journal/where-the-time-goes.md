@@ -179,3 +179,69 @@ against 30 and 32% in the next run of 7ffd00f, and the busiest machine was idle 
 
 **Question.** What have all fixes since 436a7b59 cost the main job on 80 machines, also when relays fail, and five machines at 300,000 readings/s? The last comparison with that release predates the spread relays and the new registration of holds.
 The sizes are those above, for the same reasons.
+
+**Answer.** With faults, the fixes cut the p99 to a third, and without them they cost no lag. A node's work and a what-if's wait are equal or slightly higher. The aim of 310 ms and the p99 of 7ffd00f are still missed.
+
+### 80 machines
+
+One set, in this order. `verify` agreed on the whole of every run, about 5.2 million readings with faults, and each history had all acknowledged readings.
+
+| Case; `--schedule-seed` | Build | Lag p50/p95/p99, ms | Refused | Epochs | Nodes found silent | What-if wait p50/p95/worst, s | Steal: median, worst |
+|---|---|---|---|---|---|---|---|
+| Stalls and churn; 5 | 9356d4cb | 185/310/420 | 0.145% | 93 | 154 | 6.5/13.2/22 | 2%, 41% |
+| | 436a7b59 | 213/865/1,471 | 0.121% | 103 | 1,210 | 6.2/12.5/24 | 1%, 46% |
+| 1 | 436a7b59 | 198/601/1,189 | 0.131% | 99 | 509 | 5.3/14.7/26 | 1%, 9% |
+| | 9356d4cb | 183/317/453 | 0.146% | 103 | 148 | 6.4/16.0/21 | 1%, 18% |
+| 7 | 9356d4cb | 178/303/428 | 0.146% | 104 | 154 | 6.0/13.0/15 | 1%, 32% |
+| | 436a7b59 | 197/528/1,336 | 0.131% | 113 | 475 | 5.7/12.2/15 | 1%, 18% |
+| No fault, 90 s | 9356d4cb | 171/197/237 | 0.159% | 3 | 3 | 2.7/3.7/4.3 | 1%, 61% |
+| | 436a7b59 | 170/200/240 | 0.162% | 2 | 4 | 2.3/3.4/3.5 | 1%, 50% |
+| Stalls and churn; 5, without `watermark_sampler.py` | 436a7b59 | 190/457/837 | 0.139% | 100 | 555 | 6.2/14.2/41 | 1%, 46% |
+| | fc72b958 | 179/287/392 | 0.149% | 107 | 145 | 5.4/14.6/17 | 1%, 25% |
+
+- **The fault targets** were the same in each pair, except for those that follow the coordinator. By the trees' initial layout, seed 5 strikes a relay six times in the new builds and three times in 436a7b59, seed 7 once and three times, and seed 1 never and once.
+  The stalls at the 13 faults of the new builds' relays were 80 to 272 ms, which is no longer than at other faults. With seed 1, both builds lacked one of the three faults of the coordinator.
+- **The sampler is unfair to 436a7b59,** which answers 13 of its requests for status a second, against four. The last pair ran without it, and had that release's best run. So a factor of two is the safer figure for the gain.
+- On the two sets [above](#after-the-changes), 436a7b59 had 478 to 700 ms. We do not know why this set was worse for it and not for the new builds.
+
+The limit is 155 ms. The ages are medians over the runs with the sampler: of all samples, and of the slowest 1%. That 1% has 4, 18 and 60 samples.
+
+| | 9356d4cb, no fault | 9356d4cb, stalls and churn | 436a7b59, stalls and churn |
+|---|---|---|---|
+| The median run's p99 over the limit | 1.5 | **2.8** | 8.6 |
+| A request of readings, p50 / p99 of the worst feed process, ms | 6 / 100 | 9 / 92 | 8 / 181 |
+| Half of the watermarks have passed an instant, ms | 84; 89 | 82; 161 | 84; 287 |
+| 90% have | 124; 136 | 122; 296 | 125; 766 |
+| The last has | 154; 228 | 160; 372 | 167; 932 |
+| It is committed | 137; 233 | 143; 416 | 153; 1,083 |
+| The median machine's core (the highest): protocol thread | 10% (16%) | 10% (16%) | 10% (18%) |
+| What-ifs and the forecast | 15% (18%) | 14% (28%) | 14% (22%) |
+| Sending and receiving outside the node, with the samplers | 21% (39%) | 22% (42%) | 19% (41%) |
+| Disk threads, and waiting for the disk | 2% | 2% | 2% |
+| Idle (the lowest) | 52% (15%) | 48% (14%) | 53% (19%) |
+| Protocol thread in the run queue; part of the above | 11% (40%) | 12% (40%) | 10% (45%) |
+
+**Machines wait, and [the same thing](#what-stands-in-the-way) stands in the way.** They are half idle, and no gateway is the last in over 7% of the slowest twentieth of the samples. A run has 93 to 107 epochs, and from its election to its activation
+one takes 51 to 63 ms at the median and 99 to 110 at p90, of which a primary's own work is 11 to 13. The median stall at an injected fault is 153 to 181 ms, and the aim leaves only 155 ms above the limit.
+
+### Five machines
+
+One set. Each round ran the builds from left to right; rounds 6 to 8 had fc72b958. Cells are the lag's p50/p99 in ms, and the epochs if there were any.
+
+| Round | 9356d4cb or fc72b958 | 436a7b59 | 7ffd00f |
+|---|---|---|---|
+| 1 | 461/1,055 | 632/3,851; 2 | 227/350 |
+| 2 | 430/716 | 893/3,294; 2 | 229/410 |
+| 3 | 375/715 | 4,000/7,890; 4 | 240/381 |
+| 4 | 376/707 | 690/2,064; 1 | 238/438 |
+| 5 | 333/694 | 12,614/19,828 | 250/424 |
+| 6 | 363/574 | | 262/3,560; 1 |
+| 7 | 415/1,096 | | 228/385 |
+| 8 | 433/801 | | 237/821 |
+| The median machine's core: protocol thread | 43 to 46% | 40 to 50% | 33 to 37% |
+| Sending and receiving outside the node | 24 to 28% | 18 to 26% | 22 to 25% |
+| Idle | 14 to 20% | 13 to 28% | 24 to 33% |
+| The busiest machine is idle | 5 to 10% | 0 to 14% | 6 to 19% |
+| A request of readings, p50 of the worst feed process, ms | 51 to 71 | 44 to 95 | 39 to 49 |
+
+**Machines are busy.** With five copies of each log instead of three, the protocol thread needs about 30% more time than that of 7ffd00f. [A saturated cluster](saturation.md#cost-and-what-is-left) has the other cause, and the next step.
