@@ -209,3 +209,5 @@ The ranges overlap in both jobs, so no gain is shown, and a small loss is possib
 ## The last run
 
 **Question.** Does the code at the end of the round keep the promises on the largest size that is available, up to the brief's 1,000 machines? The fixes of the second series have run only on 160.
+
+**A further question,** for the same cluster after its audit: were its slow closes due to that coordinator's machine, or are they slow with any?
