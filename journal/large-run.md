@@ -6,7 +6,7 @@ One server holds about 60 nodes of this plant, and their handshakes and relays w
 160 machines rehearse the scripts first, and show what does not depend on the size.
 
 **Answer.** No more than 500 machines were available, so **1,000 have still not run**. On 160 and on 494 the audit finished, and found no loss, no wrong answer and no step back of the commit point.
-**Neither size passes**, because the lag exceeded 2 s without a fault. The aims of 500 ms at p99, and of 3 s at a zone's cut and return, are missed.
+**Neither size passes**, [nor did the last run](#the-last-run), because the lag exceeded 2 s without a fault. The aims of 500 ms at p99, and of 3 s at a zone's cut and return, are missed.
 
 ## The audit
 
@@ -210,4 +210,64 @@ The ranges overlap in both jobs, so no gain is shown, and a small loss is possib
 
 **Question.** Does the code at the end of the round keep the promises on the largest size that is available, up to the brief's 1,000 machines? The fixes of the second series have run only on 160.
 
-**A further question,** for the same cluster after its audit: were its slow closes due to that coordinator's machine, or are they slow with any?
+**Answer.** The request for 1,000 machines was refused, so run J had 494, with commit f22abcd9 and the same scenario. The audit finished, and found no loss and no wrong answer. **The run fails**, on the lag in two phases without a fault, and on the feeds' closes.
+Of the faulty nodes, the slow, the paused and the destroyed ones were no relays. One node that churn paused was, by the trees' initial layout.
+
+| Phase: lag p50, p99 and maximum in ms | C | J |
+|---|---|---|
+| Steal time in the first phase: median, p90, worst | 3, 26, 58% | 1, 7, 54% |
+| Feed | 582; 1,670; 1,802 | 326; 688; 806 |
+| Checker | 598; 2,311; **2,488** | 369; 895; 995 |
+| Planners | 582; 1,375; 1,570 | 450; 1,212; 1,445 |
+| Churn; in J also the coordinator's cut | 678; 2,485; 2,968 | 602; 2,244; 3,778 |
+| Slow node | 1,231; 3,613; 3,736 | 404; 2,579; 2,696 |
+| Paused node | 910; 2,795; 2,933 | 452; 1,253; 1,358 |
+| Backlog | 1,086; 6,593; 6,788 | 501; 5,917; 6,083 |
+| Destroyed machines | 982; 3,458; 3,698 | 468; 1,739; 1,892 |
+| Zone's cut | 1,443; 5,142; 5,297 | 4,584; 15,096; 15,316 |
+| Zone's return | 1,010; 3,219; 3,501 | 587; 4,362; 4,646 |
+| Steady | 914; 1,907; **2,016** | 682; 2,285; **2,422** |
+| Close | 354; 1,215; 1,385 | 9,337; 17,413; **17,613** |
+| Time with a lag of 2 s or more, of 295 s | 29 s | 45 s |
+| Refused readings | 0.027% | 0.040% |
+| The planners' what-ifs that ended | 13 of 78 | 12 of 68; one more submission timed out |
+
+The audit took 361 s. It repeated 4,882 questions and compared 96 what-ifs, and `verify` replayed 302,021,696 readings, with the feeds' count. No reading stayed unacknowledged.
+J had better hosts than C in its first phases, so their lower lag is no measure of the fixes.
+
+### Where the time goes
+
+In the first 80 s the lag was 399 ms at the median and 1,132 at p99: **2.5 and 7 times the limit** of 160 ms. The ages are medians of 195 samples of status.
+
+| Step, ms | All samples | The slowest tenth |
+|---|---|---|
+| Half of the 1,000 gateways' watermarks | 87 | 95 |
+| 90% of them | 135 | 144 |
+| The last | **243** | **618** |
+| Committed | 337 | 752 |
+
+| Share of a core | With planners: median machine, p90 | The coordinator: with planners | Steady phase | Closes |
+|---|---|---|---|---|
+| Protocol thread, running | 13, 15% | 24% | 24% | 26% |
+| What-ifs and the forecast | 12, 20% | 0% | 0% | 0% |
+| Sending and receiving outside the node, with the samplers | 23, 28% | 40% | 39% | 42% |
+| Other threads, and waiting for the disk | 3, 4% | 10% | 15% | 7% |
+| Lost to the host | 2, 8% | 14% | 21% | 24% |
+| Idle | 47, 56% | **11%** | **2%** | **1%** |
+| Protocol thread, waiting for the core; part of the above | 14, 18% | 46% | 60% | 60% |
+
+**It is still the tail, and now the coordinator binds too.** 90% of the gateways are at the limit even in the slow samples, and no gateway was last in more than 7% of the samples. The coordinator's machine was the least idle of all 494.
+Its profile of the first 80 s is flat: the largest function, allocation, has 2.1% of the machine, compression 3%, cryptography 3.5%, and the JSON of our status requests about 3%. The tunnel has 22% and more in the kernel's workers.
+
+| Miss | Evidence |
+|---|---|
+| 2.4 s in the steady phase | One gateway was 1.3 s old while the median was at 0.2 s. A node was found silent, and the epoch took 0.55 s more, with 57 new terms. |
+| The zone's cut stopped commit for 14 s | The median machine was 74% idle. The three remaining voters were all needed, and lost 17, 19 and 36% to their hosts; the last had just been relieved as slow. Two coordinators resigned because their peers found them silent. Two epochs became active without a commit, and the next ones did not become active. The zone was evicted only 8 s after the cut, and the epoch that held followed 5 s later. |
+| The closes took 17 s | Five epochs ended in 15 s without a silent node, and their elections took 124 to 341 ms, against 5 to 53 in the 50 s before. Once the holds were gone, the simulation was 14 s behind, and the lag stayed at about 3 s or more for another 16 s. All 25 feeds gave up on their closes after 30 s, with "the coordinator cannot be reached". |
+
+We do not know why the cut cost 5 s in C and 15 s here. These are single runs on different machines, so a regression is neither shown nor ruled out.
+
+**A further question,** for the same cluster after its audit: are its closes always slow? They are not. With the same coordinator, but without the checker, the planners and the sampling of status, that machine was 28% idle.
+800 gateways with 800,000 readings/s then closed at once within 1 s, and the lag reached 0.9 s. That is one trial; the other 200 had closed earlier, by a mistake in our timing.
+
+**What stands in the way** is the coordinator's one core, of which the node gets under half, and the slowest primary. Control nodes with a second core have not been tried.

@@ -29,7 +29,23 @@ Three [traced runs on 160 machines](../large-run.md#second-series-on-160-machine
 | A silence of 240 ms started an epoch that cost 400 ms or more, and often the next | Without an epoch, the lag of the first and third runs stayed under 1.4 s. The third had ten epochs in 8 s. | Above 100 nodes, the timeouts grow with the objects of a node: a silence of 450 ms on 160 | `LargeClusterTest.NodesOfALargePlantGetLongerTimeouts` |
 
 **Still open.** On 160 machines the lag [reached 6 s](../large-run.md#second-series-on-160-machines) at the overloaded neighbors of three lost nodes, and 3.7 to 4.5 s at the destruction and at the zone's cut and return.
-A lost node's logs go to its neighbors on the ring, however busy those are. 494 machines have not run again.
+A lost node's logs go to its neighbors on the ring, however busy those are.
+[On 494](../large-run.md#the-last-run), the last run stayed under 2 s in its first 80 s and at the destruction. But it reached 2.4 s in the steady phase, 15 s at the zone's cut, and 18 s at the closes, with a coordinator that had no idle time.
+
+**The overloaded neighbors were examined, and the code was left alone.** The placement alone gives these maxima for 5,000 LPs in three zones. The lost nodes are adjacent, as in the benchmark, whose slow node stays relieved for 10 minutes.
+
+| Most LPs of one node: as a log member; as a replica; as primary | None lost | One | Three |
+|---|---|---|---|
+| 160 nodes, whose typical node has 161; 97; 32 | 194; 128; 33 | 226; 128; 49 | 258; 129; 65 |
+| 494 nodes | 52; 31; 11 | 62; 41; 15 | 82; 41; 20 |
+
+In run I, the overloaded node was 42% idle before the faults and 9% after them. It had no idle time from an epoch that moved primaries until the next, while its host took 25%. No single rule covers that:
+
+- Witnesses by load instead of by the ring would spread the extra logs, but not the primaries. An eviction would then also change the logs of distant nodes.
+- A limit of 1.5 shares for each primary, instead of two, allows 50 LPs, and the overloaded nodes of run G led at most 51.
+- A lower threshold of the `LoadBalancer` adds epochs, each of which costs 0.4 s or more at that size, and its only targets are the same neighbors.
+
+None of these was built or measured. Runs C, F and G also exceeded 2 s before any node was lost.
 
 **What failed.** Commit 05305fad made no optional moves within 3 s of an activation. A false alarm then left its noisy primary in place, and its recovery of 20 to 40 ms shortened the timeouts that follow the recoveries.
 That run had 66 epochs, against 37 and 41 in the two before it, on other machines. The rule was removed.
