@@ -66,7 +66,7 @@ class BridgeTest(unittest.TestCase):
         self.writer.hold_at_commit_point.return_value = 0
         self.writer.get_wait_seconds.return_value = 0
         self.bridge._progress.needs_current_values = True
-        self.bridge._save_progress = mock.Mock()
+        self.enterContext(mock.patch.object(self.bridge, "_save_progress"))
         for has_backlog, server_second, expected_calls in (
             (True, 100, ["write", "write"]),
             (False, 99, ["write", "write"]),
