@@ -496,6 +496,29 @@ TEST(InventoryTest, OnlyALaterInventoryCorrectsTheJobsBehindACounter) {
   }
 }
 
+TEST(InventoryTest, SightingRevokesTheJobOfAnOmittedBody) {
+  TestPlant plant(format_plant_file(
+      R"({"name":"in","type":"source","next":"weld"},
+         {"name":"weld","type":"station","cycle_time":"1m","next":"belt"},
+         {"name":"belt","type":"conveyor","capacity":9,"travel_time":"1h","next":"out"},
+         {"name":"out","type":"sink"})",
+      R"({"name":"id","object":"in","kind":"body_id"},
+         {"name":"count","object":"weld","kind":"counter"})"));
+  plant.add_reading(kSecond, "count", 0);
+  for (const int count : {1, 2, 3}) {
+    plant.add_reading(10 * count * kMinute, "id", count == 2 ? "B" : "A");
+    plant.add_reading((10 * count + 1) * kMinute, "count", count);
+  }
+  load_inventory(plant, kMinute,
+                 {{"weld", json::array()}, {"belt", json::array()}});
+  load_inventory(plant, 25 * kMinute,
+                 {{"weld", json::array()}, {"belt", {"B"}}});
+  EXPECT_EQ(plant.get_totals().shipped, 1);
+  EXPECT_THAT(list_ids(plant.run_until(40 * kMinute), "belt"),
+              ElementsAre("B", "A"));
+  EXPECT_EQ(plant.run_until(2 * kHour).get_totals().shipped, 2);
+}
+
 double forecast_jobs(const TestPlant& live, Duration end_time,
                      std::uint64_t seed) {
   TestPlant forecast(live, seed, false);

@@ -124,7 +124,9 @@ void move_departure(Step& step, ObjectIndex object, const Message& message) {
   if (found == nullptr || found->reason != DepartureReason::kWithdrawn) return;
   DepartureRecord& departure = step.modify_record(found);
   departure.object = object;
-  if (message.flag) departure.reason = DepartureReason::kShipped;
+  if (!message.flag) return;
+  departure.reason = DepartureReason::kShipped;
+  departure.is_inferred = 1;
 }
 
 }  // namespace twinwarp::plant

@@ -4,6 +4,7 @@
 #include "plant/flow/flow.h"
 #include "plant/flow/jobs.h"
 #include "plant/flow/transit_time.h"
+#include "plant/inventory/inventory_records.h"
 #include "plant/orders/orders.h"
 #include "plant/resources/loans.h"
 #include "plant/tracking/splits.h"
@@ -113,6 +114,12 @@ void answer_lookup(Step& step, ObjectIndex reader, const Message& request) {
                  state.find_record_by_id<DepartureRecord>(id)) {
     holder = departure->object;
     stage = classify_departure(*departure, reader, request.flag);
+    // The body had only been taken off the line, so it was no job.
+    if (departure->is_inferred != 0) {
+      send_inventory_message(step, std::exchange(holder, kNoObject),
+                             InventoryStep::kRecall, {.number = 1});
+      stage = SightingStage::kAdoptable;
+    }
     if (has_reserved_id(stage)) step.erase_record(departure);
   }
   if (has_reserved_id(stage)) step.append_record(DirectoryRecord{id});

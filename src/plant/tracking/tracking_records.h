@@ -645,7 +645,7 @@ struct OfferRecord {
   Identity identity;
 };
 
-enum class DepartureReason : std::uint32_t {
+enum class DepartureReason : std::uint16_t {
   kShipped,
   kScrapped,
   kUnaccounted,
@@ -668,6 +668,8 @@ struct DepartureRecord {
   Time time = 0;
   ObjectIndex object = 0;
   DepartureReason reason = DepartureReason::kShipped;
+  // Whether only its omission from an inventory says that it has shipped.
+  std::uint16_t is_inferred = 0;
 };
 
 // The time of the last DepartureRecord that this object has erased. Its state
