@@ -62,7 +62,7 @@ The fixes up to a38c192c were [compared with 436a7b59 on machines](where-the-tim
 of 7.0 against 5.8 s. The nodes' CPU shares were equal, and two runs of one build differ by over 200 ms, so that shows no cost of the fixes and rules out none. Both builds fell behind on five machines.
 [With the later changes for speed](where-the-time-goes.md#after-the-changes), the p99 is lower than that of 436a7b59, and the planners' p95 is longer.
 
-At the end of the round, 9356d4cb and fc72b958 [took turns with it again](where-the-time-goes.md#at-the-end-of-the-round). Cells are the median and range of four runs, or single runs.
+Later, 9356d4cb and fc72b958 [took turns with it again](where-the-time-goes.md#with-all-fixes). Cells are the median and range of four runs, or single runs.
 
 | 80 machines with 20 planners | 436a7b59 | With the fixes |
 |---|---|---|

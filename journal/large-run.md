@@ -1,7 +1,7 @@
 # The large plant on 160 and 494 machines
 
-**Question.** No audit has finished on 160 or 495 machines, and the brief's 1,000 have not run since release 0.1.0 ([earlier runs](scale.md#500-again)).
-Do the promises hold at that size through churn, the brief's three failures, two destroyed machines, a zone's cut and 1,000 closes, and where does the time go?
+**Question.** No audit has finished on 160 or 495 machines, and the required 1,000 have not run since release 0.1.0 ([earlier runs](scale.md#500-again)).
+Do the promises hold at that size through churn, the required three failures, two destroyed machines, a zone's cut and 1,000 closes, and where does the time go?
 One server holds about 60 nodes of this plant, and their handshakes and relays would share its cores, so only machines can answer.
 160 machines rehearse the scripts first, and show what does not depend on the size.
 
@@ -208,7 +208,7 @@ The ranges overlap in both jobs, so no gain is shown, and a small loss is possib
 
 ## The last run
 
-**Question.** Does the code at the end of the round keep the promises on the largest size that is available, up to the brief's 1,000 machines? The fixes of the second series have run only on 160.
+**Question.** Does the code with all fixes keep the promises on the largest size that is available, up to the required 1,000 machines? The fixes of the second series have run only on 160.
 
 **Answer.** The request for 1,000 machines was refused, so run J had 494, with commit f22abcd9 and the same scenario. The audit finished, and found no loss and no wrong answer. **The run fails**, on the lag in two phases without a fault, and on the feeds' closes.
 Of the faulty nodes, the slow, the paused and the destroyed ones were no relays. One node that churn paused was, by the trees' initial layout.

@@ -175,7 +175,7 @@ So a typical takeover alone takes the lag to about 310 ms, and a run has 120 to 
 **Five machines no longer collapse, but do not reach 7ffd00f.** There was no epoch in eight runs, and the p99 was 446 to 1,497 ms, against 301 to 648. In one run on each set, the median protocol thread used 37 and 39% of its core,
 against 30 and 32% in the next run of 7ffd00f, and the busiest machine was idle for 16 and 10% of the time, against 26 and 20%. Commit follows that machine. [A saturated cluster](saturation.md#the-cost-of-a-reading) has the cost by part, and traces most of the gap to the wait for the verdicts on late readings.
 
-## At the end of the round
+## With all fixes
 
 **Question.** What have all fixes since 436a7b59 cost the main job on 80 machines, also when relays fail, and five machines at 300,000 readings/s? The last comparison with that release predates the spread relays and the new registration of holds.
 The sizes are those above, for the same reasons.
