@@ -8,6 +8,7 @@
 #include "plant/orders/orders.h"
 #include "plant/tracking/contents.h"
 #include "plant/tracking/directory.h"
+#include "plant/tracking/sink_output.h"
 #include "plant/tracking/tracking_hooks.h"
 
 namespace twinwarp::plant {
@@ -369,6 +370,7 @@ void handle_inventory_message(Step& step, const Event& event) {
     case InventoryStep::kReaderCrossing:
       return apply_reader_crossing(step, message.part.id, message.flag);
     case InventoryStep::kRecall:
+      if (message.flag) revoke_inferred_job(step);
       return recall_shipments(step, message.number);
     case InventoryStep::kFlowCorrection:
       return handle_flow_correction(

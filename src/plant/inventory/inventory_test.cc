@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "kernel/random_schedule.h"
@@ -517,6 +518,67 @@ TEST(InventoryTest, SightingRevokesTheJobOfAnOmittedBody) {
   EXPECT_THAT(list_ids(plant.run_until(40 * kMinute), "belt"),
               ElementsAre("B", "A"));
   EXPECT_EQ(plant.run_until(2 * kHour).get_totals().shipped, 2);
+}
+
+// Known issue: A later read revokes the job of an omitted body.
+TEST(InventoryTest, SightingInAnotherLineKeepsTheJobOfAnOmittedBody) {
+  TestPlant plant(format_plant_file(
+      R"({"name":"in","type":"source","next":"weld"},
+         {"name":"weld","type":"station","cycle_time":"1m","next":"belt"},
+         {"name":"belt","type":"conveyor","capacity":9,"travel_time":"1h","next":"out"},
+         {"name":"out","type":"sink"},
+         {"name":"in2","type":"source","next":"paint"},
+         {"name":"paint","type":"station","cycle_time":"9h","next":"out2"},
+         {"name":"out2","type":"sink"})",
+      R"({"name":"id","object":"in","kind":"body_id"},
+         {"name":"id2","object":"in2","kind":"body_id"},
+         {"name":"count","object":"weld","kind":"counter"})"));
+  plant.add_reading(kSecond, "count", 0);
+  plant.add_reading(10 * kMinute, "id", "A");
+  plant.add_reading(11 * kMinute, "count", 1);
+  plant.add_reading(30 * kMinute, "id2", "A");
+  plant.add_reading(40 * kMinute, "id", "B");
+  plant.add_reading(41 * kMinute, "count", 2);
+  for (const Duration time : {kMinute, 25 * kMinute})
+    load_inventory(plant, time,
+                   {{"weld", json::array()}, {"belt", json::array()}});
+  const auto get_job_count = [&] {
+    return plant.get_state("out")["departed_count"];
+  };
+  ASSERT_EQ(get_job_count(), 1);
+  plant.run_until(2 * kHour);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_job_count(), 2), "get_job_count");
+}
+
+TEST(InventoryTest, ReturningSinkReaderCountsOmittedBodiesOnce) {
+  for (const bool has_outage : {true, false}) {
+    TestPlant plant(format_plant_file(
+        R"({"name":"in","type":"source","next":"weld"},
+         {"name":"weld","type":"station","cycle_time":"30s","next":"belt"},
+         {"name":"belt","type":"conveyor","capacity":20,"travel_time":"800s","next":"out"},
+         {"name":"out","type":"sink"})",
+        R"({"name":"first","object":"in","kind":"body_id"},
+         {"name":"count","object":"weld","kind":"counter"},
+         {"name":"last","object":"out","kind":"body_id"})"));
+    plant.add_reading(kSecond, "count", 0);
+    plant.add_reading(
+        100 * kSecond, "last",
+        has_outage ? Value::from_bad_quality() : Value::from_string(""));
+    for (int index = 0; index < 9; ++index) {
+      const Duration time = ((index < 6 ? 300 : 600) + 50 * index) * kSecond;
+      const std::string id = fmt::format("V{}", index);
+      plant.add_reading(time, "first", id);
+      plant.add_reading(time + 32 * kSecond, "count", index + 1);
+      plant.add_reading(time + (index < 4 ? 600 : 845) * kSecond, "last", id);
+    }
+    const auto load_belt = [&](Duration time, const json& ids) {
+      load_inventory(plant, time, {{"weld", json::array()}, {"belt", ids}});
+    };
+    load_belt(200 * kSecond, json::array());
+    load_belt(700 * kSecond, {"V0", "V1", "V2", "V3", "V4", "V5"});
+    load_belt(800 * kSecond, {"V4", "V5"});
+    EXPECT_EQ(plant.run_until(kHour).get_totals().shipped, 9) << has_outage;
+  }
 }
 
 double forecast_jobs(const TestPlant& live, Duration end_time,

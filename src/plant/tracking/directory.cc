@@ -117,7 +117,8 @@ void answer_lookup(Step& step, ObjectIndex reader, const Message& request) {
     // The body had only been taken off the line, so it was no job.
     if (departure->is_inferred != 0) {
       send_inventory_message(step, std::exchange(holder, kNoObject),
-                             InventoryStep::kRecall, {.number = 1});
+                             InventoryStep::kRecall,
+                             {.flag = true, .number = 1});
       stage = SightingStage::kAdoptable;
     }
     if (has_reserved_id(stage)) step.erase_record(departure);

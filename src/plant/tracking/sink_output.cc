@@ -111,6 +111,11 @@ void revoke_unread_job(Step& step, PartId id) {
   --step.upsert_record<SinkOutputRecord>().job_count;
 }
 
+void revoke_inferred_job(Step& step) {
+  if (const auto* output = step.get_view().find_record<SinkOutputRecord>())
+    --step.modify_record(output).job_count;
+}
+
 void settle_sink_output(Step& step) {
   const StateView state = step.get_view();
   const auto* const gate = state.find_record<GateRecord>(kReaderGate);

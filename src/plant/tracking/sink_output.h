@@ -24,4 +24,8 @@ void revoke_unread_job(Step& step, PartId id);
 // the object is a sink of a live plant.
 void settle_sink_output(Step& step);
 
+// For the recall of a body that an inventory has counted as shipped. The reader
+// was not closed then, so its total of jobs includes that body.
+void revoke_inferred_job(Step& step);
+
 }  // namespace twinwarp::plant
